@@ -10,10 +10,11 @@ import urllib.error
 import urllib.request
 import uuid
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
-from conftest import PATIENCE_SECONDS
-from playwright.sync_api import expect, sync_playwright
+from conftest import PATIENCE_SECONDS, Lab
+from playwright.sync_api import Browser, Locator, expect, sync_playwright
 
 expect.set_options(timeout=PATIENCE_SECONDS * 1000)
 
@@ -182,11 +183,11 @@ def test_the_business_is_shown_and_users_text_stays_text(browser, lab, tmp_path)
     with door_to(lab) as link, visit(browser, link[0]) as page:
         members, statement, approvals = map(page.locator, ["#members", "#statement", "#approvals"])
         seven = members.locator("tr", has_text="member 7").locator("td")
-        at_first = ["member 7", "0", "1,200", "0", "0", "5,000", "0", "3,800"]
+        at_first = ["member 7", "3,800", "0", "1,200", "0", "0", "5,000", "0"]
         expect(seven).to_have_text(at_first)
         lab.operate("cutoff", "take")
         expect(page.locator("#cutoff b")).to_have_text("Cut-off 2")
-        expect(seven).to_have_text(["member 7", "3,800", "50", "0", "0", "0", "0", "3,750"])
+        expect(seven).to_have_text(["member 7", "3,750", "3,800", "50", "0", "0", "0", "0"])
         page.locator("#cutoffs").get_by_role("button", name="1").click()
         expect(seven).to_have_text(at_first)
         press(page, "member 8")
@@ -211,6 +212,166 @@ def test_the_business_is_shown_and_users_text_stays_text(browser, lab, tmp_path)
         page.screenshot(path=tmp_path / "console.png", full_page=True, caret="initial")
         lab.ask("a", "POST", f"/v1/proposals/{proposal}/cancel")
         expect(approvals).to_contain_text("Nothing is waiting")
+
+
+def up_with_three_accounts(lab: Lab, balance: int = 5000) -> None:
+    accounts = lab.folder.parent / "accounts.csv"
+    accounts.write_text(
+        f"account,member,opening_balance,overdraft_limit\n1,7,{balance},0\n2,8,0,0\n3,9,0,0\n"
+    )
+    lab.run("up", "--accounts", accounts)
+
+
+def pay(lab: Lab, **fields: object) -> str:
+    transfer = str(uuid.uuid4())
+    lab.ask("a", "POST", "/v1/transfers", {**TRANSFER, "id": transfer, **fields})
+    return transfer
+
+
+def fact(panel: Locator, name: str) -> Locator:
+    return panel.locator(f'dt:text-is("{name}") + dd')
+
+
+def test_a_hold_that_has_ended_is_not_shown_as_held(browser: Browser, lab: Lab) -> None:
+    up_with_three_accounts(lab)
+    voided, expired, held = (pay(lab, amount="1000", hold_seconds=it) for it in (3600, 1, 3600))
+    lab.ask("a", "POST", f"/v1/transfers/{voided}/void", {})
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        expect(fact(look_up(page, voided), "Outcome")).to_have_text("voided")
+        expect(fact(look_up(page, held), "Outcome")).to_have_text("held")
+        for _ in range(PATIENCE_SECONDS):
+            if lab.ask("a", "GET", f"/v1/transfers/{expired}")["state"] == "expired":
+                break
+            page.wait_for_timeout(1000)
+        expect(fact(look_up(page, expired), "Outcome")).to_have_text("expired")
+        expect(fact(look_up(page, "1"), "Held")).to_have_text("1,000")
+        expect(fact(page.locator("#found"), "Available")).to_have_text("4,000")
+
+
+def test_every_step_and_leg_of_a_payment_is_shown(browser: Browser, lab: Lab) -> None:
+    up_with_three_accounts(lab)
+    posted = pay(lab, amount="1000", hold_seconds=3600)
+    lab.ask("a", "POST", f"/v1/transfers/{posted}/post", {"amount": "600"})
+    back = {"return_id": str(uuid.uuid4()), "amount": "200", "code": "AC04"}
+    lab.ask("a", "POST", f"/v1/transfers/{posted}/returns", back)
+    linked = pay(lab, linked=[{"debit": "1", "credit": "3", "amount": "25"}])
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        found = look_up(page, posted)
+        expect(fact(found, "Returned")).to_have_text("200")
+        steps = ["Hold of 1,000: held", "Post of 600: settled", "Return of 200: settled, code AC04"]
+        expect(found.locator("li")).to_contain_text(steps)
+        expect(fact(look_up(page, linked), "Linked leg 1")).to_have_text("25 to 3")
+        look_up(page, "1")
+        kinds = ["payment, linked leg 1", "payment", "return, code AC04", "post"]
+        expect(page.locator("#statement td:nth-child(3)")).to_have_text(kinds)
+
+
+def test_a_reference_keeps_its_spaces(browser: Browser, lab: Lab) -> None:
+    up_with_three_accounts(lab)
+    pay(lab, reference="INV  7   A")
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        look_up(page, "1")
+        reference = page.locator("#statement td.words")
+        expect(reference).to_be_visible()
+        assert reference.inner_text() == "INV  7   A"
+
+
+def test_a_large_position_stays_in_view(browser: Browser, lab: Lab) -> None:
+    up_with_three_accounts(lab, 2**63 - 1)
+    lab.operate("cutoff", "take")
+    pay(lab, amount=str(2**62))
+    lab.operate("cutoff", "take")
+    with door_to(lab) as link, visit(browser, link[0], viewport={"width": 1280, "height": 2400}) as page:
+        expect(page.locator("#members td b").first).to_be_in_viewport(ratio=1)
+
+
+def test_a_tab_that_outlives_its_ledger_says_so_and_then_forgets_it(
+    browser: Browser, lab: Lab, tmp_path: Path
+) -> None:
+    up_with_three_accounts(lab)
+    lab.operate("backup", "take", "--to", tmp_path / "backups")
+    for number in range(10):
+        lab.ask("a", "POST", "/v1/proposals", {"acts": [f"lost act {number}"]})
+    with browser.new_page() as page:
+        audit, verdict = page.locator("#audit"), page.locator("#verdict")
+        with door_to(lab) as link:
+            page.goto(link[0])
+            expect(audit).to_contain_text("lost act 9")
+            lab.run("restore", "--from", tmp_path / "backups")
+            expect(verdict).to_contain_text("The ledger has changed")
+            expect(page.locator("main")).to_have_class("stale")
+        port = link[1].rpartition(":")[2]
+        with link_from("console", "--cluster", lab.folder / "lab.json", "--port", port) as link:
+            page.goto(link[0])
+            lab.ask("a", "POST", "/v1/proposals", {"acts": ["new act"]})
+            expect(audit).to_contain_text("new act")
+            expect(audit).not_to_contain_text("lost act")
+
+
+def test_no_site_is_green_while_full_disks_refuse_transfers(browser: Browser, lab: Lab) -> None:
+    lab.run("up", "--sample", "10")
+    lab.run("fill-disk", "all", "--leave-mb", "100")
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        expect(page.locator("#verdict h1")).to_have_text("degradedThe disks are full")
+        expect(page.locator('.site[data-tone="bad"] .badge')).to_have_text(["out of space"] * 2)
+
+
+def test_the_loss_of_both_sites_and_then_of_every_node_is_told_as_it_is(browser: Browser, lab: Lab) -> None:
+    up_with_three_accounts(lab)
+    for _ in range(51):
+        pay(lab)
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        verdict, statement = page.locator("#verdict"), page.locator("#statement")
+        look_up(page, "1")
+        expect(statement.locator("tbody tr")).to_have_count(50)
+        lab.run("kill", "a")
+        lab.run("kill", "b")
+        expect(verdict).to_contain_text("No site serves")
+        lab.run("kill", "witness")
+        expect(verdict).to_contain_text("No node answers")
+        press(page, "Older postings")
+        expect(statement).to_contain_text("No node answers")
+        expect(statement.locator("tbody tr")).to_have_count(50)
+        expect(look_up(page, "1")).to_have_text("No node answers.")
+
+
+def test_a_machine_that_is_replaced_can_be_chosen(browser: Browser, lab: Lab) -> None:
+    lab.run("up", "--sample", "10")
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        expect(page.locator("#verdict")).to_contain_text("Both sites serve")
+        lab.run("replace", "b3")
+        expect(page.locator('option[value="b3"]')).to_be_enabled()
+
+
+def test_an_approved_proposal_is_shown_and_so_is_its_use(browser: Browser, lab: Lab) -> None:
+    up_with_three_accounts(lab)
+    lab.operate("certs", "issue", "--operator", "bob")
+    lab.operate("approvals", "on")
+    funding = ["accounts", "fund", "1", "--amount", "5", "--id", TRANSFER["id"]]
+    lab.operate(*funding, "--propose")
+    number = lab.ask("a", "GET", "/v1/proposals")["proposals"][0]["proposal"]
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        proposal = page.locator("#approvals li")
+        expect(proposal.locator(".badge")).to_have_text("awaits approval")
+        lab.operate("approvals", "approve", number, "--as", "bob")
+        expect(proposal.locator(".badge")).to_have_text("approved")
+        expect(proposal).to_contain_text("Approved by bob")
+        lab.operate(*funding)
+        expect(proposal.locator(".badge")).to_have_text("used")
+
+
+def test_a_viewer_sees_the_console_until_the_certificate_is_revoked(browser: Browser, lab: Lab) -> None:
+    up_with_three_accounts(lab)
+    lab.operate("certs", "issue", "--operator", "vera", "--role", "viewer")
+    lab.ask("a", "POST", "/v1/proposals", {"acts": ["brief"], "seconds": 1})
+    as_viewer = link_from("console", "--cluster", lab.folder / "lab.json", "--as", "vera")
+    with as_viewer as link, visit(browser, link[0]) as page:
+        expect(page.locator("#audit")).to_contain_text("propose: brief")
+        expect(page.locator("#approvals")).to_contain_text("Nothing is waiting")
+        expect(look_up(page, "1")).to_contain_text("5,000")
+        lab.operate("certs", "revoke", "--operator", "vera")
+        expect(page.locator("#verdict")).to_contain_text("Your certificate has been revoked")
+        expect(page.locator("main")).to_have_class("stale")
 
 
 def test_a_node_serves_the_console_itself_to_operators_alone_even_at_the_refusing_site(browser, lab):

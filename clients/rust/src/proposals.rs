@@ -26,6 +26,9 @@ pub struct Proposal {
     pub proposed_by: String,
     pub approved_by: Option<String>,
     pub expires: String,
+    /// How many acts the audit log has under its approval, if the caller has counted them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uses: Option<u64>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -59,11 +59,17 @@ pub fn report<T>(
 }
 
 pub fn describe(proposal: &Proposal) -> String {
-    let Proposal { proposal: number, acts, count, proposed_by, approved_by, expires } = proposal;
+    let Proposal { proposal: number, acts, count, proposed_by, approved_by, expires, uses } =
+        proposal;
     let state =
         approved_by.as_ref().map_or("awaits approval".into(), |by| format!("is approved by {by}"));
+    let used = match uses {
+        None => String::new(),
+        Some(0) => ", has not been used".into(),
+        Some(uses) => format!(", has been used (audit entries: {uses})"),
+    };
     let mut text =
-        format!("Proposal {number} by {proposed_by} {state}, and expires at {expires}:\n");
+        format!("Proposal {number} by {proposed_by} {state}{used}, and expires at {expires}:\n");
     acts.iter().for_each(|act| text += &format!("  {act}\n"));
     if *count > acts.len() {
         text +=

@@ -1,6 +1,6 @@
 //! `meridian approvals`
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -81,7 +81,11 @@ struct Target {
 pub fn run(Args { action }: Args) -> Result<Report> {
     match action {
         Action::List(client) => with(&client, Role::Viewer, async |it| {
-            report(it.list().await, |list| {
+            let mut list = it.list().await;
+            if let Ok(list) = &mut list {
+                count_uses(&client, &mut list.proposals).await?;
+            }
+            report(list, |list| {
                 let (state, count) =
                     (if list.two_person { "on" } else { "off" }, list.proposals.len());
                 let open: String = list.proposals.iter().map(describe).collect();
@@ -91,9 +95,13 @@ pub fn run(Args { action }: Args) -> Result<Report> {
                 )
             })
         }),
-        Action::Show(Target { proposal, client }) => {
-            with(&client, Role::Viewer, async |it| report(it.get(proposal).await, show))
-        }
+        Action::Show(Target { proposal, client }) => with(&client, Role::Viewer, async |it| {
+            let mut found = it.get(proposal).await;
+            if let Ok(found) = &mut found {
+                count_uses(&client, std::slice::from_mut(found)).await?;
+            }
+            report(found, show)
+        }),
         Action::Approve { target: Target { proposal, client }, accounts } => {
             with(&client, Role::Treasury, async |it| {
                 approve(it, proposal, accounts.as_deref()).await
@@ -134,6 +142,27 @@ fn with(
 ) -> Result<Report> {
     anyhow::ensure!(client.member().is_none(), "proposals are for operators; leave out --member");
     block_on(work(Proposals { cluster: &client.cluster_for(role)?, timeout: client.timeout() }))?
+}
+
+/// An approval stays open when it is used, so only the audit log shows that. A proposal has the number of
+/// its own entry. If the log cannot be read, nothing is said of any use.
+async fn count_uses(client: &ClientArgs, proposals: &mut [Proposal]) -> Result<()> {
+    let mut approved = proposals.iter_mut().filter(|it| it.approved_by.is_some()).peekable();
+    let Some(oldest) = approved.peek() else { return Ok(()) };
+    let (client, mut after) = (client.client()?, oldest.proposal.parse()?);
+    let mut uses = BTreeMap::<ProposalNumber, u64>::new();
+    loop {
+        let Ok(page) = client.audit_log(after).await else { return Ok(()) };
+        let Some(last) = page.last() else { break };
+        after = last.number;
+        for approval in page.iter().filter_map(|it| it.approval) {
+            *uses.entry(approval.proposal).or_default() += 1;
+        }
+    }
+    for proposal in approved {
+        proposal.uses = Some(uses.remove(&proposal.proposal.parse()?).unwrap_or(0));
+    }
+    Ok(())
 }
 
 fn show(proposal: Proposal) -> Report {

@@ -60,14 +60,15 @@ function drawCutoffs() {
   show("cutoffs", table({ Number: "", Taken: "", Result: "figure" }, cutoffs.toReversed().map(ofCutoff)));
 
   const { cutoff, positions } = cutoffs.find((it) => it.cutoff === chosen) ?? cutoffs.at(-1);
-  const headings = ["Before", "Debits", "Credits", "Issued", "Opened", "Held", "Position"];
+  // The position comes first, because large amounts push the last columns out of view.
+  const headings = ["Position", "Previous", "Debits", "Credits", "Issued", "Opened", "Held"];
   const figures = Object.fromEntries(headings.map((it) => [it, "figure"]));
   // A cut-off from before the ledger had payments has only the balances.
   const ofMember = (it) => [
     link(`member ${it.member}`, { "data-find": `member ${it.member}` }),
+    html("b", {}, money(it.balance)),
     money(it.previous_balance),
     ...(it.net ? [it.debits, it.credits, it.issued, opened(it), it.held].map(money) : Array(5).fill("–")),
-    html("b", {}, money(it.balance)),
   ];
   show("members-title", `Members at cut-off ${cutoff}`);
   show("members", table({ Member: "", ...figures }, positions.map(ofMember)));

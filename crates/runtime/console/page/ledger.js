@@ -33,14 +33,20 @@ export function showHottest(hottest) {
 }
 
 let lookups = 0;
+/** The page of postings that is shown. It stays if the next one cannot be had. */
+let statement = null;
+
+const noNode = () => note("No node answers.", "bad");
 
 export async function lookUp(what, node) {
   const [turn, isAccount] = [++lookups, /^\d+$/.test(what)];
   byId("lookup").elements.what.value = what;
   byId("statement-panel").hidden = true;
+  statement = null;
   const member = /^member\s*(\d+)$/i.exec(what)?.[1];
   if (!member && !/^[\w-]+$/.test(what))
     return show("found", note("That is neither a transfer's ID, an account's number nor a member.", "bad"));
+  if (!node) return show("found", noNode());
   show("found", note(`Asking ${node}…`));
   const [path, describe] = member
     ? [`members/${member}/position`, ofMember]
@@ -64,18 +70,27 @@ export async function lookUp(what, node) {
 export async function showStatement(number, node, cursor = "") {
   const turn = ++lookups;
   const query = new URLSearchParams({ limit: POSTINGS_SHOWN, cursor });
-  const { ok, body } = await request(`/v1/accounts/${number}/statement?${query}`, { node });
+  const { ok, body } = node ? await request(`/v1/accounts/${number}/statement?${query}`, { node }) : {};
   if (turn !== lookups) return;
+  if (ok) statement = body;
   show("statement-title", `Statement of account ${number}`);
-  show("statement", ok ? ofStatement(number, body) : cannotSay(node, body));
+  show("statement", !ok && (node ? cannotSay(node, body) : noNode()), statement && ofStatement(number, statement));
   byId("statement-panel").hidden = false;
   byId("statement").scrollTop = 0;
+}
+
+const phrases = (...parts) => parts.filter(Boolean).join(", ");
+
+function kindOf({ funding, amount, step, leg, code }) {
+  if (funding) return amount.startsWith("-") ? "withdrawal" : "funding";
+  return phrases(["payment", "post"][step] ?? "return", leg && `linked leg ${leg}`, code && `code ${code}`);
 }
 
 function ofStatement(number, { postings, next, opening_balance }) {
   const columns = {
     Time: "",
     Transfer: "",
+    Kind: "",
     "Other account": "",
     Reference: "words",
     Amount: "figure",
@@ -84,6 +99,7 @@ function ofStatement(number, { postings, next, opening_balance }) {
   const row = (it) => [
     moment(it.time),
     it.transfer,
+    kindOf(it),
     it.funding ? "the issuer" : it.counterparty && account(it.counterparty),
     it.reference,
     money(it.amount),
@@ -106,20 +122,36 @@ function ofMember({ balance, held, overdraft_limit, available }) {
   });
 }
 
-function ofAccount({ member, balance, overdraft_limit, status }) {
+function ofAccount({ member, balance, held, overdraft_limit, available, status }) {
   return facts({
     Balance: html("b", {}, money(balance)),
+    Held: money(held),
     "Overdraft limit": money(overdraft_limit),
+    Available: money(available),
     Member: member,
     Status: badge(status, status === "open" ? "good" : "warn"),
   });
 }
 
-function ofTransfer({ outcome, reason, amount, debit, credit }) {
-  return facts({
-    Outcome: badge(reason ? `${outcome}: ${reason}` : outcome, outcome === "settled" ? "good" : "warn"),
-    Amount: html("b", {}, money(amount)),
-    Debit: account(debit),
-    Credit: account(credit),
-  });
+/** `state` and not `outcome` says how a hold has ended. */
+function ofTransfer({ state, reason, amount, debit, credit, linked, returned, reference, expires, steps }) {
+  const leg = (it, index) => [`Linked leg ${index + 1}`, [money(it.amount), " to ", account(it.credit)]];
+  return [
+    facts({
+      Outcome: badge(reason ? `${state}: ${reason}` : state, state === "settled" ? "good" : "warn"),
+      Amount: html("b", {}, money(amount)),
+      Debit: account(debit),
+      Credit: account(credit),
+      ...Object.fromEntries(linked.map(leg)),
+      Returned: returned === "0" ? null : money(returned),
+      Reference: reference && html("span", { class: "words" }, reference),
+      Expires: state === "held" ? `${moment(expires)} UTC` : null,
+    }),
+    steps.length > 1 && html("ol", { class: "steps" }, steps.map(ofStep)),
+  ];
+}
+
+function ofStep({ kind, amount, outcome, reason, code, time }) {
+  const result = phrases(outcome, reason?.replaceAll("_", " "), code && `code ${code}`);
+  return html("li", { title: time }, `${sentence(kind)} of ${money(amount)}: ${result}`);
 }

@@ -27,11 +27,14 @@ const main = document.querySelector("main");
 const lab = { broken: null, busy: new Set(), error: null };
 /** The data of the last successful refresh. */
 let drawn = { at: null, seconds: [], degradedPeriods: [] };
+/** The ID of the ledger that everything on the page belongs to. */
+let shownLedger = null;
 
 async function refresh() {
-  const { ok, status, body } = await request(`/console/views?since=${cluster.since}`);
+  const { ok, status, ledger, body } = await request(`/console/views?since=${cluster.since}`);
   lab.broken = body.lab;
   showLab();
+  if (body.reason === "certificate_revoked") return showRevoked();
   if (status === 401 || status === 403) {
     return showStale(
       "The console needs an operator's login",
@@ -43,8 +46,18 @@ async function refresh() {
       "The console has lost its connection",
       `The cluster itself may be healthy: ${body.message}.`,
     );
-  cluster.take(body);
+  // Another ledger reuses the numbers of audit entries and cut-offs, so nothing that is remembered may stay.
+  if (ledger !== (shownLedger ??= ledger)) return location.reload();
+  // Machines that were given up may still answer for the old ledger, and must not be shown.
+  cluster.take(body.replaced_by ? { views: [] } : body);
   if (cluster.view) return draw();
+  if (body.replaced_by) {
+    return showStale(
+      "The ledger has changed",
+      `A recovery or a restore has replaced it with ledger ${body.replaced_by}. Run “meridian console” again, with that ledger's cluster file.`,
+    );
+  }
+  if (body.revoked) return showRevoked();
   const awaited = Object.entries(body.silent).map(([node, why]) => `${node}: ${why}`);
   showStale("No node answers", "The cluster is down, or this machine cannot reach it.", awaited);
 }
@@ -75,6 +88,10 @@ function showStale(title, text, awaited) {
     awaited,
     text: drawn.at ? `${text} The data shown is from ${clock(drawn.at)} UTC.` : text,
   });
+}
+
+function showRevoked() {
+  showStale("Your certificate has been revoked", "The cluster itself may be healthy.");
 }
 
 function showViewpoints() {

@@ -74,13 +74,13 @@ function verdict(cluster, { mode, grant, evicted, slow_site, seen_by, nodes, out
   }
   const here = cluster.siteOf(seen_by);
   const whole = cluster.statusesOf(here).every((status) => status.mode === "unavailable");
-  const title =
-    here === "witness"
-      ? "Some accounts cannot be served"
-      : `${whole ? sentence(siteName(here)) : seen_by} refuses calls`;
+  if (here === "witness") {
+    const title = cluster.status.partitions.some((it) => it.leader) ? "Some accounts cannot be served" : "No site serves";
+    return { tone: "bad", title, text: `That is the witness's view. ${whyRefusing(cluster, here, cluster.status)}` };
+  }
   return {
     tone: "bad",
-    title,
+    title: `${whole ? sentence(siteName(here)) : seen_by} refuses calls`,
     text: `${whyRefusing(cluster, here, cluster.status)} Members are told to retry.`,
   };
 }
@@ -90,6 +90,7 @@ function whyRefusing(cluster, here, { grant, nodes, partitions }) {
     return `It cannot reach ${siteName(grant)}, which holds the grant, so any balance here could be out of date.`;
   }
   const leaderless = partitions.filter((it) => !it.leader).length;
+  if (!leaderless) return "Its leaders cannot serve yet.";
   return `It cannot reach a leader for ${leaderless} of ${partitions.length} partitions.`;
 }
 
@@ -104,7 +105,8 @@ function site(cluster, name) {
         ? ["warn", "unreachable"]
         : cluster.status.grant === OTHER[name]
           ? cluster.status.evicted === name ? ["warn", "evicted"] : ["busy", "catching up"]
-          : nodes.every((node) => node.drain_state === "drained") ? ["warn", "drained"] : ["good", "serving"];
+          : nodes.every((node) => node.drain_state === "drained") ? ["warn", "drained"]
+          : cluster.status.out_of_space ? ["bad", "out of space"] : ["good", "serving"];
   return html(
     "article",
     { class: "panel site", "data-site": name, "data-tone": tone },
@@ -165,6 +167,7 @@ function condition(cluster, { name, site, up, ready, drain_state, sidelined, cat
   if (refuses) return ["bad", "refusing"];
   if (!ready && site !== "witness")
     return mode === "unavailable" ? ["warn", "waiting"] : ["busy", "catching up"];
+  if (!ready && mode !== "unavailable") return ["warn", "not ready"];
   const led = partitions.filter((it) => it.leader === name).map((it) => it.id);
   if (!led.length && drain_state === "drained") return ["warn", "drained"];
   if (sidelined) return ["warn", "sidelined"];
@@ -213,7 +216,7 @@ function middle(cluster) {
       svg(
         "text",
         { x: 190, y: 140 },
-        !witness.up ? state : grant ? `has chosen ${siteName(grant)}` : "no grant is held",
+        tone !== "good" ? state : grant ? `has chosen ${siteName(grant)}` : "no grant is held",
       ),
     ),
   );

@@ -1,4 +1,4 @@
-// The console's panels about the operators' work: the audit log, waiting approvals, the last backup and disk space.
+// The console's panels about the operators' work: the audit log, proposals, the last backup and disk space.
 
 import { count, html, moment, show } from "./draw.js";
 import { badge, cannotSay, facts, note, table } from "./parts.js";
@@ -32,6 +32,22 @@ export async function showAuditLog(node, duties) {
   show("audit", entries.length ? table(columns, entries.toReversed().map(row)) : note("It is empty."));
 }
 
+/** An approval stays open when it is used, so only the audit log shows that: how often, up to entry `through`. */
+const uses = { counts: new Map(), through: 0 };
+
+/** Returns the failure, if the log could not be read to its end. A proposal has the number of its own entry. */
+async function countUses(oldest, node) {
+  uses.through = Math.max(uses.through, Number(oldest.proposal));
+  for (;;) {
+    const { ok, body } = await request(`/v1/audit?after=${uses.through}`, { node });
+    if (!ok) return body;
+    if (!body.entries.length) return null;
+    for (const { proposal, approved_by } of body.entries)
+      if (approved_by) uses.counts.set(proposal, (uses.counts.get(proposal) ?? 0) + 1);
+    uses.through = Number(body.next);
+  }
+}
+
 export async function showApprovals(node) {
   const open = [];
   let page;
@@ -41,21 +57,33 @@ export async function showApprovals(node) {
     page = body;
     open.push(...page.proposals);
   } while (page.proposals.length);
-  const waiting = open.filter((it) => !it.approved_by);
+  const failure = open.some((it) => it.approved_by) && (await countUses(open[0], node));
+  if (failure) return show("approvals", cannotSay(node, failure));
+  open.sort((one, other) => stageOf(one) - stageOf(other));
   show(
     "approvals",
-    waiting.length ? html("ul", {}, waiting.map(ofProposal)) : note("Nothing is waiting."),
+    open.length ? html("ul", {}, open.map(ofProposal)) : note("Nothing is waiting."),
     !page.two_person && note("The two-person rule is off.", "warn"),
   );
 }
 
-function ofProposal({ proposal, proposed_by, acts, count: total, expires }) {
+const STAGES = [
+  ["awaits approval", "warn"],
+  ["approved", "busy"],
+  ["used", "quiet"],
+];
+const stageOf = ({ proposal, approved_by }) => (!approved_by ? 0 : uses.counts.has(proposal) ? 2 : 1);
+
+function ofProposal(it) {
+  const { proposal, proposed_by, approved_by, acts, count: total, expires } = it;
   return html(
     "li",
     {},
-    html("b", {}, `Proposal ${proposal}, by ${proposed_by}`),
+    html("b", {}, `Proposal ${proposal}, by ${proposed_by} `),
+    badge(...STAGES[stageOf(it)]),
     acts.map((act) => html("p", { class: "words" }, act)),
     total > acts.length && note(`It has ${count(total)} acts in all.`, "warn"),
+    approved_by && note(`Approved by ${approved_by}. Acts under it in the audit log: ${count(uses.counts.get(proposal) ?? 0)}.`),
     note(`It expires at ${moment(expires)} UTC.`),
   );
 }
@@ -63,8 +91,9 @@ function ofProposal({ proposal, proposed_by, acts, count: total, expires }) {
 /** A duty is overdue when its alert in monitoring/alerts.yml says so. */
 export function showDuties({ duties, now_ms, status }) {
   if (!duties) return show("duties", unread(status.seen_by));
+  const failed = (hasFailed) => hasFailed && [badge("not sound", "bad"), " "];
   const last = (atMs, hours) => {
-    if (atMs === null) return "not recorded before rules 4";
+    if (atMs == null) return "not recorded before rules 4";
     if (atMs === 0) return badge("none in the last month", "warn");
     return [now_ms - atMs > hours * HOUR_MS && [badge("overdue", "warn"), " "], moment(atMs)];
   };
@@ -72,10 +101,10 @@ export function showDuties({ duties, now_ms, status }) {
     "duties",
     facts({
       "Backup finished": last(duties.backup_ms, 26),
+      "Backup checked": [failed(duties.backup_check_failed), last(duties.backup_check_ms, Infinity)],
       "Cut-off taken": last(duties.cutoff_ms, 26),
-      "Verification begun": last(duties.verify_ms, 8 * 24),
+      "Verification finished": [failed(duties.verify_failed), last(duties.verify_ms, 8 * 24)],
     }),
-    note("Only its own command knows whether a verification succeeded."),
   );
 }
 

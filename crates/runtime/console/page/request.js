@@ -28,7 +28,8 @@ export async function request(path, { node = "", put } = {}) {
       method: put ? "PUT" : "GET",
       body: JSON.stringify(put),
     });
-    return { ok: response.ok, status: response.status, body: await response.json() };
+    const ledger = response.headers.get("meridian-ledger");
+    return { ok: response.ok, status: response.status, ledger, body: await response.json() };
   } catch {
     return { ok: false, status: 0, body: { message: "no answer came" } };
   }

@@ -12,11 +12,12 @@
 //! guarded location, and the page believes whatever it is given.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::Ipv4Addr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use axum::extract::{Path, Request, State};
 use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
@@ -29,13 +30,13 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use service::{Caller, RetryReason};
+use service::{RetryReason, Status};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::spawn_blocking;
 
-use crate::upstream::Upstream;
+use crate::upstream::{Roster, Upstream};
 
 /// How long a refresh of the page waits for a node that is frozen or unreachable.
 const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,20 +62,21 @@ pub struct Proxy {
 struct Shared {
     key: String,
     ledger: HeaderValue,
-    upstreams: Vec<Upstream>,
+    roster: Mutex<Roster>,
     switches: Option<Arc<dyn Switches>>,
+}
+
+impl Shared {
+    fn roster(&self) -> MutexGuard<'_, Roster> {
+        self.roster.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Proxy {
     /// Starts the proxy on 127.0.0.1. Port 0 means any free port.
     pub fn open(cluster: &Cluster, port: u16, switches: Option<Arc<dyn Switches>>) -> Result<Self> {
-        let tls = cluster.api_client_tls(Caller::Operator)?;
         let ledger = HeaderValue::try_from(cluster.id.to_string())?;
-        let upstreams = cluster
-            .nodes
-            .iter()
-            .map(|node| Upstream::new(node.clone(), ledger.clone(), tls.clone()))
-            .collect();
+        let roster = Mutex::new(Roster::new(cluster, ledger.clone())?);
         let key = format!("{:032x}", rand::random::<u128>());
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, port)));
@@ -82,7 +84,7 @@ impl Proxy {
             listener.with_context(|| format!("cannot listen on port {port}; choose another"))?;
         let link = format!("http://{}/console/#{key}", listener.local_addr()?);
         runtime.spawn(
-            axum::serve(listener, router(Arc::new(Shared { key, ledger, upstreams, switches })))
+            axum::serve(listener, router(Arc::new(Shared { key, ledger, roster, switches })))
                 .into_future(),
         );
         Ok(Self { link, _runtime: runtime })
@@ -138,20 +140,42 @@ async fn check_key(State(shared): State<Arc<Shared>>, request: Request, next: Ne
     ([(CACHE_CONTROL, "no-store")], next.run(request).await).into_response()
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct Gathered {
     views: Vec<Box<RawValue>>,
     /// The error for each node that returned no view.
     silent: BTreeMap<String, String>,
     lab: Option<BTreeMap<&'static str, bool>>,
+    /// The later ledger that a data node serves, if any does.
+    replaced_by: Option<String>,
+    /// Whether a data node says that the operator's certificate is revoked.
+    revoked: bool,
+}
+
+/// The body of a node's error.
+#[derive(Debug, Deserialize)]
+struct Refusal {
+    reason: String,
+    message: String,
+    ledger: Option<String>,
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.message)
+    }
 }
 
 async fn views(State(shared): State<Arc<Shared>>, uri: Uri) -> Json<Gathered> {
     let path = format!("{}?{}", uri.path(), uri.query().unwrap_or_default());
-    let answers = join_all(shared.upstreams.iter().map(|upstream| view(upstream, &path))).await;
+    let upstreams = shared.roster().upstreams();
+    let answers = join_all(upstreams.iter().map(|upstream| view(upstream, &path))).await;
     let lab = shared.switches.as_ref().and_then(|switches| switches.broken().ok());
-    let mut gathered = Gathered { views: Vec::new(), silent: BTreeMap::new(), lab };
-    for (upstream, answer) in shared.upstreams.iter().zip(answers) {
+    let mut gathered = Gathered { lab, ..Gathered::default() };
+    for (upstream, answer) in upstreams.iter().zip(answers) {
+        if upstream.node.site != Site::Witness {
+            learn(&shared, &answer, &mut gathered);
+        }
         match answer {
             Ok(view) => gathered.views.push(view),
             Err(error) => {
@@ -162,6 +186,29 @@ async fn views(State(shared): State<Arc<Shared>>, uri: Uri) -> Json<Gathered> {
     Json(gathered)
 }
 
+/// Takes from a data node's answer what it says of the machines, the ledger and the certificate.
+fn learn(shared: &Shared, answer: &Result<Box<RawValue>>, gathered: &mut Gathered) {
+    #[derive(Deserialize)]
+    struct View {
+        status: Status,
+    }
+    match answer.as_ref().map_err(anyhow::Error::downcast_ref) {
+        Ok(view) => {
+            if let Ok(View { status }) = serde_json::from_str(view.get()) {
+                shared.roster().follow(&status);
+            }
+        }
+        Err(Some(Refusal { reason, ledger, .. })) => {
+            gathered.revoked |= reason == "certificate_revoked";
+            // A later ledger has a greater ID, also as text.
+            if ledger.as_ref().is_some_and(|it| shared.ledger < *it) {
+                gathered.replaced_by.clone_from(ledger);
+            }
+        }
+        Err(None) => {}
+    }
+}
+
 async fn view(upstream: &Upstream, path: &str) -> Result<Box<RawValue>> {
     #[derive(Deserialize)]
     struct Own {
@@ -169,12 +216,7 @@ async fn view(upstream: &Upstream, path: &str) -> Result<Box<RawValue>> {
     }
     let (head, body) = upstream.get(path, VIEW_TIMEOUT).await?.into_parts();
     if !head.status.is_success() {
-        bail!(
-            "{}",
-            serde_json::from_slice::<Value>(&body)?["message"]
-                .as_str()
-                .unwrap_or("it refused the request")
-        );
+        return Err(anyhow!(serde_json::from_slice::<Refusal>(&body)?));
     }
     let view = serde_json::from_slice::<Own>(&body)?.views.0;
     if upstream.node.site == Site::Witness {
@@ -199,10 +241,10 @@ fn of_witness(name: &str, view: &RawValue) -> Result<Box<RawValue>> {
 }
 
 async fn read(State(shared): State<Arc<Shared>>, headers: HeaderMap, uri: Uri) -> Response {
-    let is_chosen = |upstream: &&Upstream| {
+    let is_chosen = |upstream: &Arc<Upstream>| {
         headers.get(NODE_HEADER).is_some_and(|name| *name == upstream.node.name)
     };
-    let Some(upstream) = shared.upstreams.iter().find(is_chosen) else {
+    let Some(upstream) = shared.roster().upstreams().into_iter().find(is_chosen) else {
         return problem(
             StatusCode::BAD_REQUEST,
             "unknown_node",

@@ -1,4 +1,4 @@
-//! The proxy's connection to one node. It is opened on demand, and dropped after any error.
+//! The proxy's connections to the nodes. Each is opened on demand, and dropped after any error.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,16 +6,51 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use axum::body::{Body, Bytes, to_bytes};
 use axum::http::{HeaderValue, Request, Response};
-use config::{LEDGER_HEADER, Node};
+use config::{Cluster, LEDGER_HEADER, Node};
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::ClientConfig;
+use service::{Caller, Status};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 const ANSWER_BYTES_MAX: usize = 8 << 20;
+
+/// The cluster's machines, which may be added, replaced or removed while the proxy runs.
+pub(crate) struct Roster {
+    cluster: Cluster,
+    ledger: HeaderValue,
+    tls: Arc<ClientConfig>,
+    upstreams: Vec<Arc<Upstream>>,
+}
+
+impl Roster {
+    pub fn new(cluster: &Cluster, ledger: HeaderValue) -> Result<Self> {
+        let tls = cluster.api_client_tls(Caller::Operator)?;
+        let mut roster = Self { cluster: cluster.clone(), ledger, tls, upstreams: Vec::new() };
+        roster.renew();
+        Ok(roster)
+    }
+
+    pub fn upstreams(&self) -> Vec<Arc<Upstream>> {
+        self.upstreams.clone()
+    }
+
+    /// Takes the machines from a data node's status, if its topology is newer.
+    pub fn follow(&mut self, status: &Status) {
+        let known = self.cluster.topology_version;
+        if self.cluster.follow(status).is_ok() && self.cluster.topology_version != known {
+            self.renew();
+        }
+    }
+
+    fn renew(&mut self) {
+        let to = |node: &Node| Upstream::new(node.clone(), self.ledger.clone(), self.tls.clone());
+        self.upstreams = self.cluster.nodes.iter().map(to).map(Arc::new).collect();
+    }
+}
 
 pub(crate) struct Upstream {
     pub node: Node,
@@ -27,7 +62,7 @@ pub(crate) struct Upstream {
 }
 
 impl Upstream {
-    pub fn new(node: Node, ledger: HeaderValue, tls: Arc<ClientConfig>) -> Self {
+    fn new(node: Node, ledger: HeaderValue, tls: Arc<ClientConfig>) -> Self {
         Self { node, ledger, tls: tls.into(), idle: Mutex::new(None) }
     }
 
