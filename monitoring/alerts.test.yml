@@ -412,7 +412,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations:
-              summary: No verification has begun for eight days.
+              summary: No verification has finished for eight days.
               runbook: docs/runbook.md#meridianverifymissed
       - eval_time: 32m
         alertname: MeridianVerifyMissed
@@ -434,3 +434,110 @@ tests:
             exp_annotations:
               summary: The certificate of member 7 ends within 30 days.
               runbook: docs/runbook.md#meridiancallercertificateexpiring
+
+  - name: a member's old certificate is expiring for as long as it is in use
+    interval: 1m
+    input_series:
+      - series: 'meridian_caller_certificate_expiry_seconds{node="a1", holder="member 7"}'
+        values: 9000000x90
+      - series: 'meridian_caller_certificate_in_use_expiry_seconds{node="a1", holder="member 7"}'
+        values: 2500000x20 9000000x69
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: MeridianCallerCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket, holder: member 7}
+            exp_annotations:
+              summary: The certificate of member 7 ends within 30 days.
+              runbook: docs/runbook.md#meridiancallercertificateexpiring
+      - {eval_time: 90m, alertname: MeridianCallerCertificateExpiring}
+
+  - name: a witness that answers but cannot write pages, and so does a site with one replica left
+    interval: 1m
+    input_series:
+      - series: 'meridian_peer_ready{node="a1", site="a", peer="witness", peer_site="witness"}'
+        values: 0x10
+      - series: 'meridian_peer_up{node="a1", site="a", peer="witness", peer_site="witness"}'
+        values: 1x5 0x4
+      - series: 'meridian_ready_replicas{node="a1", site="a", peer_site="a"}'
+        values: 2x10
+      - series: 'meridian_ready_replicas{node="a1", site="a", peer_site="b"}'
+        values: 1x10
+      - series: 'meridian_grant{node="a1", site="a", holder="a"}'
+        values: 0x5 1x4
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MeridianWitnessNotReady
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The witness answers but does not keep up, so neither site could take over.
+              runbook: docs/runbook.md#meridianwitnessnotready
+      - eval_time: 3m
+        alertname: MeridianSiteTooWeak
+        exp_alerts:
+          - exp_labels: {severity: page, peer_site: b}
+            exp_annotations:
+              summary: Site b has under two ready replicas of a partition, so it could not take over.
+              runbook: docs/runbook.md#meridiansitetooweak
+      # Other alerts tell of a witness that is down, and of a site that serves alone.
+      - {eval_time: 10m, alertname: MeridianWitnessNotReady}
+      - {eval_time: 10m, alertname: MeridianSiteTooWeak}
+
+  - name: the old view of a node that is cut off raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'meridian_mode{node="a1", site="a", mode="normal"}', values: 1x20}
+      - {series: 'meridian_mode{node="a3", site="a", mode="unavailable"}', values: 1x20}
+      - {series: 'meridian_grant{node="a1", holder="a"}', values: 0x20}
+      - {series: 'meridian_grant{node="a3", holder="a"}', values: 1x20}
+      - {series: 'meridian_out_of_space{node="a1"}', values: 0x20}
+      - {series: 'meridian_out_of_space{node="a3"}', values: 1x20}
+      - {series: 'meridian_peer_missing_history_bytes{node="a1", peer="b1"}', values: 0x20}
+      - {series: 'meridian_peer_missing_history_bytes{node="a3", peer="b1"}', values: 9x20}
+      - {series: 'meridian_ready_replicas{node="a1", peer_site="b"}', values: 3x20}
+      - {series: 'meridian_ready_replicas{node="a3", peer_site="b"}', values: 0x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+
+  - name: a node that answers without its status is not ready
+    interval: 1m
+    input_series:
+      - {series: 'up{job="meridian", node="a1"}', values: 1x20}
+      - {series: 'up{job="meridian", node="a2"}', values: 1x20}
+      - {series: 'meridian_ready{job="meridian", node="a2"}', values: 1x20}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: MeridianNodeNotReady
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: meridian, node: a1}
+            exp_annotations:
+              summary: a1 runs, but is cut off or has not caught up.
+              runbook: docs/runbook.md#meridiannodenotready
+
+  - name: a failed check is reported until any node has seen a later one pass
+    interval: 1m
+    input_series:
+      - {series: 'meridian_duty_failed{node="a1", duty="verify"}', values: 1 1 0 0}
+      - {series: 'meridian_last_duty_seconds{node="a1", duty="verify"}', values: 1 1 2 2}
+      - {series: 'meridian_duty_failed{node="b1", duty="verify"}', values: 1x3}
+      - {series: 'meridian_last_duty_seconds{node="b1", duty="verify"}', values: 1x3}
+      - {series: 'meridian_duty_failed{node="a1", duty="backup_check"}', values: 0 0 1 1}
+      - {series: 'meridian_last_duty_seconds{node="a1", duty="backup_check"}', values: 1 1 2 2}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: MeridianVerifyFailed
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The latest verification found something wrong.
+              runbook: docs/runbook.md#meridianverifyfailed
+      - {eval_time: 1m, alertname: MeridianBackupUnsound}
+      - {eval_time: 3m, alertname: MeridianVerifyFailed}
+      - eval_time: 3m
+        alertname: MeridianBackupUnsound
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The backup that was checked last cannot be restored.
+              runbook: docs/runbook.md#meridianbackupunsound

@@ -1,5 +1,8 @@
 # The severity `page` means that members are affected now, or that the next fault would stop service. A `ticket`
 # can wait until morning. The pause of a successful failover is too short to fire any of these alerts.
+#
+# A node that is cut off keeps its last view of the cluster. So a rule about the whole cluster leaves out the nodes
+# whose mode is `unavailable`. Where an `or` follows, it falls back on them if no other node is left.
 groups:
   - name: meridian
     rules:
@@ -12,7 +15,9 @@ groups:
           runbook: docs/runbook.md#meridianunavailable
 
       - alert: MeridianOneSiteAlone
-        expr: max by (holder) (meridian_grant) == 1
+        expr: >-
+          (max by (holder) (meridian_grant unless on (node) meridian_mode{mode="unavailable"} == 1)
+            or max by (holder) (meridian_grant)) == 1
         for: 2m
         labels: {severity: page}
         annotations:
@@ -27,6 +32,26 @@ groups:
           summary: Site {{ $labels.site }} cannot reach the witness, so it could not take over.
           runbook: docs/runbook.md#meridianwitnessunreachable
 
+      - alert: MeridianWitnessNotReady
+        expr: >-
+          max(meridian_peer_ready{peer_site="witness", site!="witness"} and meridian_peer_up == 1
+            unless on (node) meridian_mode{mode="unavailable"} == 1) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The witness answers but does not keep up, so neither site could take over.
+          runbook: docs/runbook.md#meridianwitnessnotready
+
+      - alert: MeridianSiteTooWeak
+        expr: >-
+          max by (peer_site) (meridian_ready_replicas{site!="witness"} unless on (node) meridian_grant == 1
+            unless on (node) meridian_mode{mode="unavailable"} == 1) < 2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Site {{ $labels.peer_site }} has under two ready replicas of a partition, so it could not take over.
+          runbook: docs/runbook.md#meridiansitetooweak
+
       - alert: MeridianSlowTransfers
         expr: >-
           1 - sum(rate(meridian_transfer_duration_seconds_bucket{le="0.02"}[2m]))
@@ -38,7 +63,9 @@ groups:
           runbook: docs/runbook.md#meridianslowtransfers
 
       - alert: MeridianOutOfSpace
-        expr: max(meridian_out_of_space) == 1
+        expr: >-
+          (max(meridian_out_of_space unless on (node) meridian_mode{mode="unavailable"} == 1)
+            or max(meridian_out_of_space)) == 1
         labels: {severity: page}
         annotations:
           summary: New transfers are refused, because disks are down to their reserve.
@@ -103,7 +130,7 @@ groups:
           runbook: docs/runbook.md#meridiannodedown
 
       - alert: MeridianNodeNotReady
-        expr: meridian_ready == 0
+        expr: meridian_ready == 0 or (up{job="meridian"} == 1 unless on (node) meridian_ready)
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -111,7 +138,9 @@ groups:
           runbook: docs/runbook.md#meridiannodenotready
 
       - alert: MeridianHistoryMissing
-        expr: max by (peer) (meridian_peer_missing_history_bytes) > 0
+        expr: >-
+          (max by (peer) (meridian_peer_missing_history_bytes unless on (node) meridian_mode{mode="unavailable"} == 1)
+            or max by (peer) (meridian_peer_missing_history_bytes)) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -202,11 +231,30 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: No verification has begun for eight days.
+          summary: No verification has finished for eight days.
           runbook: docs/runbook.md#meridianverifymissed
 
+      - alert: MeridianVerifyFailed
+        expr: >-
+          max(meridian_duty_failed{duty="verify"} and topk(1, meridian_last_duty_seconds{duty="verify"})) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The latest verification found something wrong.
+          runbook: docs/runbook.md#meridianverifyfailed
+
+      - alert: MeridianBackupUnsound
+        expr: >-
+          max(meridian_duty_failed{duty="backup_check"}
+            and topk(1, meridian_last_duty_seconds{duty="backup_check"})) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: The backup that was checked last cannot be restored.
+          runbook: docs/runbook.md#meridianbackupunsound
+
       - alert: MeridianCallerCertificateExpiring
-        expr: max by (holder) (meridian_caller_certificate_expiry_seconds) - time() < 30 * 86400
+        expr: >-
+          (min by (holder) (min_over_time(meridian_caller_certificate_in_use_expiry_seconds[1h]))
+            or max by (holder) (meridian_caller_certificate_expiry_seconds)) - time() < 30 * 86400
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -147,6 +147,8 @@ func operatorsRequests() []string {
 		`POST /v1/verification {"id":1,"begin":true,"mb_per_s":1}`,
 		`POST /v1/backup/cuts {"tag":"1"}`,
 		`POST /v1/backup/finished {"tag":"1"}`,
+		`POST /v1/backup/verdict {"run":1,"sound":true}`,
+		`POST /v1/verification/verdict {"run":1,"sound":true}`,
 		`POST /v1/upgrade {"rules":2}`,
 		`POST /v1/machines {"action":"add","name":"a9","site":"a",` + spare + "}",
 		`POST /v1/machines {"action":"replace","name":"a2","since":0,` + spare + "}",
@@ -189,7 +191,7 @@ func (a *Attacker) poseAsOperator() {
 
 func (a *Attacker) badOrders() {
 	var requests []string
-	for _, path := range []string{"verification", "backup/cuts", "backup/finished", "machines", "changes", "upgrade"} {
+	for _, path := range []string{"verification", "backup/cuts", "backup/finished", "backup/verdict", "verification/verdict", "machines", "changes", "upgrade"} {
 		for _, body := range badBodies {
 			requests = append(requests, "POST /v1/"+path+" "+body)
 		}

@@ -62,6 +62,7 @@ mod routes;
 mod status;
 mod stream;
 mod upgrade;
+mod verdicts;
 mod verification;
 
 pub use accounts_file::AccountsFile;
@@ -86,6 +87,7 @@ pub use service::Batch;
 pub use status::{status, views};
 pub use stream::{Calls, Endpoint, NotSent, Replies};
 pub use upgrade::{UpgradeError, Upgraded, upgrade};
+pub use verdicts::{Subject, report_verdict};
 pub use verification::{VerifyError, VerifyOptions, verify};
 pub use wire::Terms;
 

@@ -47,7 +47,7 @@ enum Action {
         directory: PathBuf,
     },
     /// Read a whole backup and check that a consistent ledger can be restored from it. This needs
-    /// no running cluster
+    /// no running cluster. If one runs, it is told the newest backup's result, for its alerts
     #[command(after_help = AFTER_HELP)]
     Check {
         #[arg(value_name = "DIR")]
@@ -218,12 +218,26 @@ pub fn run(Args { action }: Args) -> Result<Report> {
             Ok(Report::new(&json!({ "uploaded": object }), format!("Every store has {object}.")))
         }
         Action::Check { directory, which, cluster } => {
-            which.if_sound(&BackupDirectory::new(&directory), cluster.as_deref(), |checked, _| {
-                let (json, text) = describe(&checked);
-                Ok(Report::new(&json, text))
-            })
+            check(&BackupDirectory::new(&directory), &which, cluster.as_deref())
         }
     }
+}
+
+/// The alert is about the newest backup of the running ledger, so no other's verdict may raise or end it.
+fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>) -> Result<Report> {
+    let newest = directory.choose(None)?;
+    let report = which.if_sound(directory, file, |checked, _| {
+        let (json, text) = describe(&checked);
+        Ok(Report::new(&json, text))
+    })?;
+    if which.backup.is_none_or(|it| it == newest)
+        && let Some(Ok(cluster)) = file.map(Cluster::load)
+        && !directory.manifest(newest, &Trust::Anyone).is_ok_and(|it| it.cluster != cluster.id)
+    {
+        let cluster = cluster.acting_as(which.acting_as.unwrap_or_default());
+        super::verify::report_verdict(&cluster, client::Subject::Backup, report.is_yes())?;
+    }
+    Ok(report)
 }
 
 fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Report> {

@@ -121,6 +121,67 @@ fn a_backup_that_begins_and_then_fails_counts_as_missed() {
     assert!(shows("{duty=\"backup\"} 0\n"));
 }
 
+#[track_caller]
+pub fn await_failed(dir: &TestDir, duty: &str, value: u8) {
+    let line = format!("meridian_duty_failed{{duty=\"{duty}\"}} {value}\n");
+    eventually(|| get(dir, "b2", "/metrics").1.contains(&line));
+}
+
+#[test]
+fn the_metrics_show_a_failed_backup_check_until_one_passes() {
+    let dir = TestDir::with_lab();
+    let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json")).finish().0;
+    assert_eq!(run("backup take --to backups"), Some(0));
+    assert_eq!(run("backup take --full --to backups"), Some(0));
+    let backups = fs::read_dir(dir.path().join("backups")).unwrap().map(|it| it.unwrap().path());
+    let newest = backups.map(|it| it.join("manifest.json")).filter(|it| it.exists()).max();
+    fs::write(newest.unwrap(), "damaged").unwrap();
+    assert_eq!(run("backup check backups"), Some(1));
+    assert_eq!(run("backup check backups --backup 1"), Some(0));
+
+    await_failed(&dir, "backup_check", 1);
+    assert_eq!(run("backup take --full --to backups"), Some(0));
+    assert_eq!(run("backup check backups"), Some(0));
+    await_failed(&dir, "backup_check", 0);
+}
+
+#[test]
+fn the_metrics_show_each_state_in_which_a_site_could_not_take_over() {
+    let dir = TestDir::with_lab();
+    let await_metric = |series: &str, value| eventually(|| metric(&dir, "a1", series) == value);
+    let witness = |name| format!(r#"meridian_peer_{name}{{peer="witness",peer_site="witness"}}"#);
+    await_metric(&witness("ready"), 1.0);
+    dir.succeed("lab slow-disk witness --sync-ms 10000 --dir .");
+    dir.succeed("transfer --debit 1 --credit 2 --amount 1 --timeout 60 --cluster lab.json");
+    await_metric(&witness("ready"), 0.0);
+    await_metric(&witness("up"), 1.0);
+    dir.succeed("lab repair --dir .");
+
+    let replicas = r#"meridian_ready_replicas{peer_site="b"}"#;
+    await_metric(replicas, 3.0);
+    dir.succeed("lab kill b2 --dir .");
+    dir.succeed("lab kill b3 --dir .");
+    await_metric(replicas, 1.0);
+}
+
+#[test]
+fn the_list_of_proposals_says_which_have_been_used() {
+    let dir = TestDir::with_lab();
+    let run = |words: &str| dir.succeed(&format!("{words} --cluster lab.json"));
+    let fund = "accounts fund 1 --amount 5 --id 00000000-0000-0000-0000-000000000001 --timeout 60";
+    run("certs issue --operator bob");
+    run("approvals on --timeout 60");
+    dir.spawn(&format!("{fund} --propose --cluster lab.json")).finish();
+    let listed = || run("approvals list --timeout 60")["proposals"][0].take();
+    run(&format!(
+        "approvals approve {} --as bob --timeout 60",
+        listed()["proposal"].as_str().unwrap()
+    ));
+    assert_eq!(listed()["uses"], 0);
+    run(fund);
+    assert_eq!(listed()["uses"], 1);
+}
+
 #[test]
 fn a_node_is_not_ready_until_it_has_caught_up() {
     let dir = TestDir::with_lab();

@@ -94,14 +94,14 @@ fn the_audit_log_has_each_act_once_with_its_sums_and_the_feed_marks_an_operators
     ] {
         house.yes(&format!("{words} --as alice"));
     }
-    until(|| house.entries_of("alice").len() >= 11);
+    until(|| house.entries_of("alice").len() >= 12);
     let entries = house.entries_of("alice");
     let mut found = actions(&entries);
     found[3..].sort_unstable();
     // A revocation by name revokes a range, and the certificate that it knows.
     assert_eq!(
         found.join(" "),
-        "open pay block_for_member backup copy drain finish_backup revoke revoke set_rate_limit verify"
+        "open pay block_for_member backup copy drain finish_backup revoke revoke set_rate_limit verify verify_sound"
     );
     let sums =
         json!([{ "member": 8, "count": 1, "opening_balance": "4000", "overdraft_limit": "5" }]);

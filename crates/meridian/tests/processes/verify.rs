@@ -123,8 +123,10 @@ fn a_flipped_byte_and_a_forged_record_in_an_archive_are_named() {
         let place = json!([finding["kind"], finding["nodes"], finding["file"], finding["offset"]]);
         assert_eq!(place, json!(["damaged_archive", [node], SEGMENT, len]));
     }
+    crate::monitoring::await_failed(&dir, "verify", 1);
     flip(&segment("a1"), len as u64 + 3);
     until(|| dir.spawn(VERIFY).finish().0 == Some(0));
+    crate::monitoring::await_failed(&dir, "verify", 0);
 
     let Record::Opened(mut opening) = first else { panic!("{first:?}") };
     opening.balance.0 ^= 1;

@@ -39,7 +39,8 @@ struct Entry {
         "post", "void", "return", "open_for_member", "block_for_member", "unblock_for_member",
         "propose", "approve", "cancel", "revoke", "set_rate_limit", "drain", "undrain", "evict",
         "end_eviction", "set_eviction_threshold", "change_machines", "backup", "copy", "verify",
-        "recover", "restore", "finish_backup",
+        "recover", "restore", "finish_backup", "verify_sound", "verify_unsound", "backup_sound",
+        "backup_unsound",
     ]))]
     action: String,
     /// The act in words. Its wording may change.

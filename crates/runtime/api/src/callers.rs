@@ -12,6 +12,7 @@ use std::time::SystemTime;
 use config::{Certificate, PolicyFile, Serial, Sighting};
 use ledger::MemberId;
 use service::Caller;
+use telemetry::Expiries;
 use tracing::info;
 use wire::{Class, Problem};
 
@@ -148,16 +149,20 @@ impl Callers {
         self.known().values().flat_map(|it| it.certificates.values().cloned()).collect()
     }
 
-    /// For each holder, the latest expiry of its unrevoked certificates, in Unix seconds.
-    pub fn expiries(&self) -> BTreeMap<String, i64> {
-        let mut seen = Vec::from_iter(self.sightings().into_iter().map(|it| it.certificate));
-        seen.retain(|it| !self.policy.current().is_revoked(it.serial));
-        let mut latest = BTreeMap::new();
-        for Certificate { identity, expires, .. } in seen {
-            let at = latest.entry(identity.to_string()).or_default();
-            *at = expires.unix_timestamp().max(*at);
+    /// By holder. One of a bank's systems may still use an old certificate while another has the new.
+    pub fn expiries(&self) -> BTreeMap<String, Expiries> {
+        let mut seen = self.sightings();
+        seen.retain(|it| !self.policy.current().is_revoked(it.certificate.serial));
+        let mut all = BTreeMap::<_, Expiries>::new();
+        for Sighting { certificate, connections } in seen {
+            let own = all.entry(certificate.identity.to_string()).or_default();
+            let at = certificate.expires.unix_timestamp();
+            own.latest = own.latest.max(at);
+            if connections > 0 {
+                own.in_use = Some(own.in_use.map_or(at, |it| it.min(at)));
+            }
         }
-        latest
+        all
     }
 
     pub fn apply_policy(&self) {
@@ -209,6 +214,21 @@ impl Drop for ConnectionSlot {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_certificate_does_not_hide_an_old_one_that_is_in_use() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let policy = Arc::new(PolicyFile::open(directory.path()).unwrap());
+        let callers = Arc::new(Callers::new(policy, 16_384, 512));
+        let [old, _new] = [1, 2].map(|at| {
+            let serial = format!("{at:032}");
+            let json = serde_json::json!({ "holder": "member 7", "serial": serial, "expires": at });
+            callers.clone().admit(&serde_json::from_value(json).unwrap()).unwrap()
+        });
+        assert_eq!(callers.expiries()["member 7"], Expiries { latest: 2, in_use: Some(1) });
+        drop(old);
+        assert_eq!(callers.expiries()["member 7"], Expiries { latest: 2, in_use: Some(2) });
+    }
 
     #[test]
     fn members_cannot_take_the_last_connections_from_the_operators() {

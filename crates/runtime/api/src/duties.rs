@@ -20,6 +20,19 @@ pub(crate) const VERIFY: &str = "verify";
 /// The kind of the note with which `meridian backup take` says that its backup is saved.
 pub(crate) const FINISH_BACKUP: &str = "finish_backup";
 
+/// The kinds of the notes with which a command gives its verdict.
+pub(crate) struct Verdicts {
+    pub sound: &'static str,
+    pub unsound: &'static str,
+}
+
+pub(crate) const OF_VERIFY: Verdicts =
+    Verdicts { sound: "verify_sound", unsound: "verify_unsound" };
+pub(crate) const OF_BACKUP: Verdicts =
+    Verdicts { sound: "backup_sound", unsound: "backup_unsound" };
+
+const BACKUP_CHECK: &str = "backup_check";
+
 const BETWEEN_READINGS: Duration = Duration::from_secs(2);
 /// A reading goes back by this many entries at a time, and rests in between.
 const STRIDE: u64 = 200;
@@ -27,35 +40,55 @@ const BETWEEN_STRIDES: Duration = Duration::from_millis(50);
 /// It stops at entries that are 35 days old, so a duty that is never done does not cost the whole log.
 const HORIZON_MS: u64 = 35 * 86_400_000;
 
-/// When a backup was last finished, and each other duty begun, in Unix milliseconds, or 0 if none was
-/// found.
+/// When each duty was last finished, in Unix milliseconds, or 0 if none was found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub(crate) struct Duties {
     /// The length of the audit log.
     entries: u64,
     cutoff_ms: u64,
-    /// These two are `None` before [`Rules::OVERSIGHT`], when the log does not record them.
+    /// These three are `None` before [`Rules::OVERSIGHT`], when the log does not record them.
     backup_ms: Option<u64>,
     verify_ms: Option<u64>,
+    backup_check_ms: Option<u64>,
+    /// What the latest of each of the last two found.
+    verify_failed: bool,
+    backup_check_failed: bool,
 }
 
 impl Duties {
     pub fn times(self) -> impl Iterator<Item = (&'static str, u64)> {
-        [("cutoff", Some(self.cutoff_ms)), (BACKUP, self.backup_ms), (VERIFY, self.verify_ms)]
-            .into_iter()
-            .filter_map(|(duty, at_ms)| Some((duty, at_ms?)))
+        [
+            ("cutoff", Some(self.cutoff_ms)),
+            (BACKUP, self.backup_ms),
+            (VERIFY, self.verify_ms),
+            (BACKUP_CHECK, self.backup_check_ms),
+        ]
+        .into_iter()
+        .filter_map(|(duty, at_ms)| Some((duty, at_ms?)))
+    }
+
+    pub fn failures(self) -> [(&'static str, bool); 2] {
+        [(VERIFY, self.verify_failed), (BACKUP_CHECK, self.backup_check_failed)]
     }
 
     fn take(&mut self, entry: &AuditEntry) {
-        let latest = match &entry.action {
-            AuditAction::CutOff { .. } => &mut self.cutoff_ms,
-            AuditAction::Noted { kind, .. } if &**kind == FINISH_BACKUP => {
-                self.backup_ms.get_or_insert(0)
-            }
-            AuditAction::Noted { kind, .. } if &**kind == VERIFY => self.verify_ms.get_or_insert(0),
+        let at_ms = entry.attribution.at_unix_ms;
+        let kind = match &entry.action {
+            AuditAction::CutOff { .. } => return self.cutoff_ms = self.cutoff_ms.max(at_ms),
+            AuditAction::Noted { kind, .. } => &**kind,
             _ => return,
         };
-        *latest = entry.attribution.at_unix_ms.max(*latest);
+        if kind == FINISH_BACKUP {
+            self.backup_ms = self.backup_ms.max(Some(at_ms));
+        }
+        for (Verdicts { sound, unsound }, latest, has_failed) in [
+            (OF_VERIFY, &mut self.verify_ms, &mut self.verify_failed),
+            (OF_BACKUP, &mut self.backup_check_ms, &mut self.backup_check_failed),
+        ] {
+            if [sound, unsound].contains(&kind) && Some(at_ms) >= *latest {
+                (*latest, *has_failed) = (Some(at_ms), kind == unsound);
+            }
+        }
     }
 
     /// Reads the entries that are new, from the end backwards, until the rest are too old to matter.
@@ -132,9 +165,10 @@ impl DutyReader {
             let mut duties = latest.unwrap_or_default();
             // A node that has just started may not know the rules yet. Once it does, it reads anew.
             if session.rules() >= Rules::OVERSIGHT
-                && duties.backup_ms.and(duties.verify_ms).is_none()
+                && duties.backup_ms.and(duties.verify_ms).and(duties.backup_check_ms).is_none()
             {
-                duties = Duties { backup_ms: Some(0), verify_ms: Some(0), ..Duties::default() };
+                let [backup_ms, verify_ms, backup_check_ms] = [Some(0); 3];
+                duties = Duties { backup_ms, verify_ms, backup_check_ms, ..Duties::default() };
             }
             tokio::spawn(async move {
                 let now_ms = telemetry::unix_time().as_millis() as u64;
@@ -176,7 +210,8 @@ mod tests {
                 self.entries_read.set(self.entries_read.get() + 1);
                 let action = match number {
                     it if self.backups.contains(&it) => noted(FINISH_BACKUP),
-                    it if it == self.verify => noted(VERIFY),
+                    it if it == self.verify => noted(OF_VERIFY.sound),
+                    it if it == check_after(self.verify) => noted(OF_BACKUP.sound),
                     it if it == self.cutoff => {
                         AuditAction::CutOff { id: TransferId(1), cutoff: CutoffNumber(1) }
                     }
@@ -191,9 +226,21 @@ mod tests {
         }
     }
 
+    fn check_after(verify: u64) -> u64 {
+        verify + verify.min(1)
+    }
+
     fn duties(entries: u64, [backup, cutoff, verify]: [u64; 3]) -> Duties {
-        let [backup_ms, verify_ms] = [backup, verify].map(|it| Some(it * MINUTE_MS));
-        Duties { entries, cutoff_ms: cutoff * MINUTE_MS, backup_ms, verify_ms }
+        let [backup_ms, verify_ms, backup_check_ms] =
+            [backup, verify, check_after(verify)].map(|it| Some(it * MINUTE_MS));
+        Duties {
+            entries,
+            cutoff_ms: cutoff * MINUTE_MS,
+            backup_ms,
+            verify_ms,
+            backup_check_ms,
+            ..Duties::default()
+        }
     }
 
     async fn read(known: Duties, log: &Minutes) -> Duties {

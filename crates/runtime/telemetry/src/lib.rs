@@ -21,7 +21,7 @@ pub use log::{LOG_FILTER_VARIABLE, OPERATOR_TARGET, log_to_stderr};
 pub use log_queue::log_has_room;
 pub use lookups::DiskLookup;
 pub use members::MemberCounts;
-pub use metrics::{Business, metrics};
+pub use metrics::{Business, Expiries, metrics};
 pub use recent::{Recent, recent, record_every_second};
 
 use std::time::{Duration, SystemTime};

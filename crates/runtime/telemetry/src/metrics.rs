@@ -20,10 +20,19 @@ const MODES: [(&str, Mode); 4] = [
 
 /// What only operators are shown, besides each member's counters.
 pub struct Business {
-    /// When a backup was last finished, and each other duty begun, in Unix milliseconds.
+    /// When each duty was last finished, in Unix milliseconds.
     pub duties: Vec<(&'static str, u64)>,
-    /// When each member's or operator's certificate expires, in Unix seconds.
-    pub expiries: BTreeMap<String, i64>,
+    /// For each duty that has a verdict, whether the latest found something wrong.
+    pub failures: Vec<(&'static str, bool)>,
+    pub expiries: BTreeMap<String, Expiries>,
+}
+
+/// When a member's or an operator's unrevoked certificates expire, in Unix seconds.
+#[derive(Debug, Default, PartialEq)]
+pub struct Expiries {
+    pub latest: i64,
+    /// The earliest of those that have a connection.
+    pub in_use: Option<i64>,
 }
 
 /// Without `business`, the result names no member.
@@ -89,10 +98,18 @@ impl Gauges {
         }
     }
 
-    fn of_business(&self, Business { duties, expiries }: &Business) {
+    fn of_business(&self, Business { duties, failures, expiries }: &Business) {
+        let failed = self.add(
+            "duty_failed",
+            "1 if the latest verification, or check of the newest backup, found something wrong.",
+            &["duty"],
+        );
+        for &(duty, has_failed) in failures {
+            failed.with_label_values(&[duty]).set(has_failed.into());
+        }
         let last = self.add(
             "last_duty_seconds",
-            "When a backup was last finished, a cut-off taken or a verification begun, in Unix time, \
+            "When a backup, its check, a cut-off or a verification was last finished, in Unix time, \
              or 0 if not for over a month.",
             &["duty"],
         );
@@ -104,8 +121,16 @@ impl Gauges {
             "When the last of the holder's unrevoked certificates that this node has seen expires.",
             &["holder"],
         );
-        for (holder, &at) in expiries {
-            expiry.with_label_values(&[holder]).set(at as f64);
+        let in_use = self.add(
+            "caller_certificate_in_use_expiry_seconds",
+            "When the first of the certificates with which the holder is connected expires.",
+            &["holder"],
+        );
+        for (holder, at) in expiries {
+            expiry.with_label_values(&[holder]).set(at.latest as f64);
+            if let Some(at) = at.in_use {
+                in_use.with_label_values(&[holder]).set(at as f64);
+            }
         }
     }
 
@@ -224,6 +249,18 @@ impl Gauges {
             "Partitions with no leader that this node can reach.",
             count(&|it| it.is_none()),
         );
+        let ready = self.add(
+            "ready_replicas",
+            "The fewest ready replicas that the site has of any partition.",
+            &["peer_site"],
+        );
+        for site in ["a", "b"] {
+            let nodes = status.nodes.iter().filter(|it| it.site == site && it.ready);
+            let counts = status.partitions.iter().map(|partition| {
+                nodes.clone().filter(|it| partition.replicas.contains(&it.name)).count()
+            });
+            ready.with_label_values(&[site]).set(counts.min().unwrap_or(0) as f64);
+        }
         let term = self.add(
             "partition_term",
             "The partition's Raft term, which increases with each election.",

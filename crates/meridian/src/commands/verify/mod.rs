@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::value_parser;
-use client::VerifyOptions;
+use client::{Subject, VerifyOptions};
 use ledger::PartitionId;
 use service::{NodeStatus, Status};
 
@@ -19,7 +19,7 @@ use self::verdict::{Conclusion, Verdict};
 use super::require_status;
 use crate::arguments::ClusterArgs;
 use crate::progress::Progress;
-use crate::report::Report;
+use crate::report::{Report, remark};
 use crate::runtime::block_on;
 
 const MB: u64 = 1_000_000;
@@ -95,7 +95,12 @@ pub fn run(args: Args) -> Result<Report> {
     let verdict = match (args.data, args.cluster) {
         (Some(dir), cluster) => verify_directory(&dir, cluster)?,
         (None, Some(cluster)) => {
-            verify_cluster(&cluster.load_for(service::Role::Cluster)?, options)?
+            let cluster = cluster.load_for(service::Role::Cluster)?;
+            let verdict = verify_cluster(&cluster, options)?;
+            if verdict.verdict != Conclusion::Incomplete {
+                report_verdict(&cluster, Subject::Cluster, verdict.verdict == Conclusion::Sound)?;
+            }
+            verdict
         }
         (None, None) => bail!("give --cluster or --data"),
     };
@@ -105,6 +110,18 @@ pub fn run(args: Args) -> Result<Report> {
         Conclusion::Unsound => report.answer(false),
         Conclusion::Incomplete => report.could_not_run(),
     })
+}
+
+/// The verdict stands even if no node can be told of it.
+pub(super) fn report_verdict(
+    cluster: &config::Cluster,
+    subject: Subject,
+    is_sound: bool,
+) -> Result<()> {
+    if let Err(why) = block_on(client::report_verdict(cluster, subject, is_sound))? {
+        remark(format!("warning: no node could be told, so no alert knows this result; {why}"));
+    }
+    Ok(())
 }
 
 fn verify_cluster(

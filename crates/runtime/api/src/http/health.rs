@@ -66,9 +66,13 @@ pub(super) async fn metrics(
         Err(refusal) if refusal.class == Class::RateLimited => return Err(refusal.into()),
         status => status.ok(),
     };
-    let business = session.operator().is_some_and(|it| it.may_watch()).then(|| Business {
-        duties: shared.duties.latest(&session).into_iter().flat_map(Duties::times).collect(),
-        expiries: shared.callers.expiries(),
+    let business = session.operator().is_some_and(|it| it.may_watch()).then(|| {
+        let duties = shared.duties.latest(&session);
+        Business {
+            duties: duties.into_iter().flat_map(Duties::times).collect(),
+            failures: duties.into_iter().flat_map(Duties::failures).collect(),
+            expiries: shared.callers.expiries(),
+        }
     });
     // Writing thousands of series here would hold up the transfers that share this thread.
     let write = move || telemetry::metrics(status.as_deref(), business.as_ref());

@@ -21,6 +21,7 @@ mod response;
 mod routes;
 mod unparsed;
 mod upgrade;
+mod verdicts;
 mod verification;
 
 use std::collections::BTreeSet;

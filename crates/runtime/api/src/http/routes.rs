@@ -24,7 +24,7 @@ use super::proposals::ProposalJson;
 use super::{
     AccountJson, BatchResults, Caller, ErrorResponse, OPENAPI, OpeningResults, Shared,
     TransferResult, admin, backup, certificates, console, health, members, pages, payments, policy,
-    proposals, refuse, request, upgrade, verification,
+    proposals, refuse, request, upgrade, verdicts, verification,
 };
 use crate::admin_json::{ChangeResult, Cutoff, CutoffList};
 use crate::audit_json::AuditPage;
@@ -118,6 +118,10 @@ pub(super) fn all() -> Vec<Route> {
             .types::<upgrade::UpgradeRequest, upgrade::Upgraded>(),
         post("/v1/verification", Verify, verification::verify)
             .types::<VerifyRequest, Verification>(),
+        post("/v1/verification/verdict", Verify, verdicts::of_verification)
+            .types::<verdicts::VerdictRequest, backup::Accepted>(),
+        post("/v1/backup/verdict", FinishBackup, verdicts::of_backup)
+            .types::<verdicts::VerdictRequest, backup::Accepted>(),
         post("/v1/backup/cuts", BeginBackupCut, backup::begin_cut)
             .types::<backup::CutRequest, backup::Accepted>(),
         post("/v1/backup/finished", FinishBackup, backup::finish)
