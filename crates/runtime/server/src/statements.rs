@@ -110,16 +110,15 @@ impl Statements {
         policy.save_first(move || statements.save());
     }
 
-    /// Waits for the disk. One that is really failing will stop the node at its next log write.
-    pub fn save(&self) {
+    /// Waits for the disk. After a failure the statements stay unsaved, and so does all that they prove.
+    pub fn save(&self) -> Result<(), config::Error> {
         let _saving = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
         while !self.are_saved() {
             let carried = self.carried();
-            if let Err(error) = Signed::save_all(&carried, &self.file) {
-                tracing::warn!("{error}");
-            }
+            Signed::save_all(&carried, &self.file)?;
             *self.saved.lock().unwrap_or_else(PoisonError::into_inner) = carried;
         }
+        Ok(())
     }
 
     /// Keeps a statement in memory, unless it adds nothing, and drops those that it makes needless. `policy`
@@ -208,7 +207,7 @@ mod tests {
         assert_eq!(witness.carried().len(), 1);
         assert!(!witness.file.exists() && !witness.are_saved());
 
-        witness.save();
+        witness.save().unwrap();
         assert!(witness.are_saved());
         assert_eq!(start(&cluster, "witness").carried().len(), 1);
     }
@@ -234,6 +233,26 @@ mod tests {
     }
 
     #[test]
+    fn statements_that_cannot_be_written_do_not_count_as_saved_and_hold_the_policy_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let ([cluster, _], data) = (two_ledgers(dir.path()), dir.path().join("witness"));
+        let (witness, file) =
+            (Arc::new(start(&cluster, "witness")), PolicyFile::open(&data).unwrap());
+        witness.save_before(&file);
+        std::fs::create_dir_all(&witness.file).unwrap();
+        let stolen = Certificate::load(&cluster.node("b3").unwrap().cert).unwrap().serial;
+        file.enforce(|it| {
+            _ = it.revoked.insert(stolen, Stamp { at_ms: 0, by: Default::default() })
+        });
+        witness.carry(&start(&cluster, "a1").sign(file.current(), None), &file.current());
+
+        assert!(file.save().is_err(), "a revocation counts as saved without its proof");
+        assert!(!witness.are_saved());
+        std::fs::remove_dir(&witness.file).unwrap();
+        assert!(file.save().unwrap().is_revoked(stolen) && witness.are_saved());
+    }
+
+    #[test]
     fn a_revocation_that_only_the_witness_has_outlasts_a_recovery() {
         let dir = tempfile::tempdir().unwrap();
         let [old, new] = two_ledgers(dir.path());
@@ -248,7 +267,7 @@ mod tests {
         let signed = start(&old, "a1").sign(policy.clone().into(), Some(topology.clone()));
         let witness = start(&old, "witness");
         witness.carry(&signed, &policy);
-        witness.save();
+        witness.save().unwrap();
 
         let stored = stored(&dir.path().join("witness")).unwrap();
         let inherited = |name, from: Uuid| {

@@ -42,13 +42,15 @@ impl Contents {
     }
 }
 
+type SaveProof = Box<dyn Fn() -> Result<(), Error> + Send + Sync>;
+
 pub struct PolicyFile {
     path: PathBuf,
     current: watch::Sender<Arc<Policy>>,
     unrecorded: watch::Sender<Vec<Note>>,
     /// What is known to be on disk. This lock is held throughout a write.
     saved: Mutex<Contents>,
-    save_proof: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    save_proof: OnceLock<SaveProof>,
 }
 
 impl PolicyFile {
@@ -75,7 +77,7 @@ impl PolicyFile {
 
     /// Has every write begin with this, after it has chosen what to write. A policy that is reported as saved is
     /// then never ahead of what proves it.
-    pub fn save_first(&self, proof: impl Fn() + Send + Sync + 'static) {
+    pub fn save_first(&self, proof: impl Fn() -> Result<(), Error> + Send + Sync + 'static) {
         self.save_proof.get_or_init(|| Box::new(proof));
     }
 
@@ -158,7 +160,7 @@ impl PolicyFile {
         let contents =
             Contents { policy: policy.clone(), unrecorded: self.unrecorded.borrow().clone() };
         if contents != *saved {
-            self.save_proof.get().inspect(|save| save());
+            self.save_proof.get().map_or(Ok(()), |save| save())?;
             replace(&self.path, &encode(&contents), PUBLIC)?;
             *saved = contents;
         }
