@@ -35,7 +35,7 @@ pub struct Patience {
     /// Nodes that need not save the revocation of a node's key, because you know that their processes
     /// do not run. A node that is only paused or cut off is not stopped
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
-    stopped: Vec<String>,
+    pub stopped: Vec<String>,
     /// How long to keep trying, until enough nodes have saved the revocation
     #[arg(long, value_name = "SECONDS", default_value_t = 20)]
     timeout: u16,

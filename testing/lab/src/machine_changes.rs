@@ -28,7 +28,17 @@ impl Lab {
         *next.replacements.entry(machine).or_default() += 1;
         let (name, api, peer) =
             (machine.name(), next.api(machine).to_string(), next.peer(machine).to_string());
-        Runtime::new()?.block_on(machines::replace(&mut cluster, &name, api, peer, true))?;
+        let running: Vec<_> = self.running()?.into_iter().map(|it| it.name()).collect();
+        let stopped = cluster.nodes.iter().map(|it| it.name.clone());
+        let stopped = stopped.filter(|it| *it != name && !running.contains(it)).collect();
+        Runtime::new()?.block_on(machines::replace(
+            &mut cluster,
+            &name,
+            api,
+            peer,
+            true,
+            stopped,
+        ))?;
         let data = &cluster.node(&name)?.data;
         fs::rename(data, self.replaced_dir(machine).join("data"))
             .context("cannot set the old disk aside")?;

@@ -24,8 +24,10 @@ const TOPOLOGY_PARTITION: PartitionId = PartitionId(0);
 
 impl World<'_> {
     pub fn replacement_of(&mut self, node: Nodes) -> Change {
+        let stopped =
+            (self.setup.nodes - self.running()).iter().map(|it| name(it).into()).collect();
         let (name, since) = self.identify(node.id());
-        Change::Replace { name, since, address: self.new_address() }
+        Change::Replace { name, since, address: self.new_address(), stopped }
     }
 
     /// Returns a change that adds a machine. The machine is named after the lowest free node ID,
@@ -285,8 +287,8 @@ impl World<'_> {
 
 fn on_the_wire(change: &Change) -> MachineChange {
     match change.clone() {
-        Change::Replace { name, since, address: Address { api, peer } } => {
-            MachineChange::Replace { name, since, api, peer }
+        Change::Replace { name, since, address: Address { api, peer }, stopped } => {
+            MachineChange::Replace { name, since, api, peer, stopped }
         }
         Change::Add { name, site, address: Address { api, peer } } => {
             MachineChange::Add { name, site: site.to_string(), api, peer }

@@ -13,7 +13,16 @@ use serde::{Deserialize, Serialize};
 pub enum MachineChange {
     /// Gives the name and the replicas of a dead machine to a new one. The witness can be replaced
     /// too.
-    Replace { name: String, since: u64, api: String, peer: String },
+    Replace {
+        name: String,
+        since: u64,
+        api: String,
+        peer: String,
+        /// Other machines that you know to be stopped. A site that serves alone and has lost the witness replaces
+        /// no machine outside itself unless this names all that it cannot reach of the other site.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        stopped: Vec<String>,
+    },
     /// Adds a machine to a site. Replicas then move to it automatically.
     Add {
         name: String,

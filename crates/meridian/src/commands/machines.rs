@@ -177,7 +177,9 @@ async fn act(action: Action) -> Result<Done, MachinesError> {
             new_machine: NewMachine { name, at, patience, cluster }, again, ..
         } => {
             let mut cluster = cluster.load_for(service::Role::Cluster)?;
-            let changed = machines::replace(&mut cluster, &name, at.api, at.peer, again).await?;
+            let stopped = patience.stopped.clone();
+            let changed =
+                machines::replace(&mut cluster, &name, at.api, at.peer, again, stopped).await?;
             let done = if changed.is_repetition {
                 "was already replaced by the machine at this address, which keeps its place. If \
                 that machine has failed too, repeat this with --again"

@@ -122,6 +122,25 @@ fn the_procedure_for_two_histories_ends_with_a_new_ledger_id() {
     pay_the_invoice_once(&dir);
 }
 
+#[test]
+fn a_lone_site_replaces_its_witness_only_once_the_other_site_is_named_as_stopped() {
+    let dir = start_lab(2);
+    await_the_usual_voters(&dir);
+    lab(&dir, &["kill b"]);
+    let votes_alone = |partition: &Value| partition["voters"] == json!(["a1", "a2", "a3"]);
+    until(|| ask(&dir, "status")["partitions"].as_array().unwrap().iter().all(votes_alone));
+    lab(&dir, &["kill witness"]);
+    await_a_wait_for(&dir, "contact with the witness");
+    let old = dir.cluster().node("witness").unwrap().clone();
+    let replace = format!("machines replace witness --at {}/{}", old.api, old.peer);
+    until(|| {
+        let report = ask(&dir, &replace);
+        assert_eq!(dir.cluster().node("witness").unwrap().since, 0, "{report}");
+        report.to_string().contains("--stopped b1,b2,b3")
+    });
+    dir.succeed(&format!("{replace} --stopped b1,b2,b3 --cluster lab.json"));
+}
+
 /// Replaces a node's log with these entries and one more, which has the hash `branch`.
 fn log_a_branch(data: &Path, shared: &[Entry], branch: u8) {
     let claim = offline::Claim::new(data).unwrap();

@@ -38,8 +38,9 @@ pub(crate) fn note_of(change: &MachineChange, stamp: Stamp) -> Note {
         MachineChange::Add { name, site, api, peer } => {
             format!("ask to add {name} to site {site}, at {api} and {peer}")
         }
-        MachineChange::Replace { name, api, peer, .. } => {
-            format!("ask to replace {name} by a machine at {api} and {peer}")
+        MachineChange::Replace { name, api, peer, stopped, .. } => {
+            let vouched: String = stopped.iter().map(|it| format!(", with {it} stopped")).collect();
+            format!("ask to replace {name} by a machine at {api} and {peer}{vouched}")
         }
         MachineChange::Remove { name, .. } => format!("ask to remove {name}"),
     };

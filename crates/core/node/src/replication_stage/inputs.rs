@@ -119,8 +119,8 @@ impl ReplicationStage {
 /// Returns `None` if the change names no site.
 fn parse(change: MachineChange) -> Option<Change> {
     Some(match change {
-        MachineChange::Replace { name, since, api, peer } => {
-            Change::Replace { name, since, address: Address { api, peer } }
+        MachineChange::Replace { name, since, api, peer, stopped } => {
+            Change::Replace { name, since, address: Address { api, peer }, stopped }
         }
         MachineChange::Add { name, site, api, peer } => {
             let site = Site::BOTH.into_iter().find(|it| it.to_string() == site)?;

@@ -15,9 +15,22 @@ use crate::topology::{Address, Location, Machine, NODES_MAX, NodeId, Site, Topol
 /// have had the same name.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Change {
-    Replace { name: String, since: u64, address: Address },
-    Add { name: String, site: Site, address: Address },
-    Remove { name: String, since: u64 },
+    /// `stopped` names the machines of which the operator knows that they do not run.
+    Replace {
+        name: String,
+        since: u64,
+        address: Address,
+        stopped: Vec<String>,
+    },
+    Add {
+        name: String,
+        site: Site,
+        address: Address,
+    },
+    Remove {
+        name: String,
+        since: u64,
+    },
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -40,6 +53,12 @@ pub enum ChangeRefused {
          again, or wait until {copying} has copied that history. See `meridian status`"
     )]
     OnlyWholeCopy { name: String, group: u16, copying: String },
+    #[error(
+        "this site reaches neither the witness nor all of the other site, so a recovery or a restore may have \
+         given it up, and a new {name} would let it serve a second ledger. If you know that none was made, \
+         stop those machines and name them with --stopped {unheard}"
+    )]
+    MayBeGivenUp { name: String, unheard: String },
     #[error("there is already a machine named {0}")]
     NameTaken(String),
     #[error("{0} has that address already")]
@@ -59,7 +78,7 @@ impl Change {
         let named = |name| topology.find(name).and_then(|node| topology.machine(node));
         let is_at = |machine: &Machine, address| machine.address.as_ref() == Some(address);
         match self {
-            Self::Replace { name, since, address } => {
+            Self::Replace { name, since, address, .. } => {
                 named(name).is_some_and(|it| it.since > *since && is_at(it, address))
             }
             Self::Add { name, site, address } => named(name).is_some_and(|it| {
@@ -76,9 +95,10 @@ impl Change {
     pub(crate) fn apply(&self, cluster: &ClusterView) -> Result<Topology, ChangeRefused> {
         let mut next = cluster.topology().successor();
         let (node, machine) = match self.clone() {
-            Self::Replace { name, since, address } => {
+            Self::Replace { name, since, address, stopped } => {
                 let (node, dead) = identify(&next, name, since)?;
                 check_dispensable(cluster, node)?;
+                check_not_given_up(cluster, node, &stopped)?;
                 (node, Machine { since: next.version, address: Some(address), ..dead })
             }
             Self::Add { name, .. } if next.find(&name).is_some() => {
@@ -130,6 +150,26 @@ fn identify(
         Some(_) => Err(ChangeRefused::AlreadyReplaced(name)),
         None => Err(ChangeRefused::NoSuchMachine(name)),
     }
+}
+
+/// A site that a recovery has given up is kept silent only by its lack of contact, which a new machine outside
+/// it would end. The site cannot tell that from the death of the others, so the operator must vouch for those.
+fn check_not_given_up(
+    cluster: &ClusterView,
+    node: NodeId,
+    stopped: &[String],
+) -> Result<(), ChangeRefused> {
+    let topology = cluster.topology();
+    let unheard = (cluster.other_site() - cluster.peers.alive()).without(node);
+    let unheard: Vec<_> = unheard.iter().map(|it| topology.name(it)).collect();
+    let is_vouched_for = unheard.iter().all(|name| stopped.iter().any(|it| it == name));
+    if !cluster.is_isolated() || cluster.is_holder(node) || is_vouched_for {
+        return Ok(());
+    }
+    Err(ChangeRefused::MayBeGivenUp {
+        name: topology.name(node).to_owned(),
+        unheard: unheard.join(","),
+    })
 }
 
 /// Checks that a machine can be replaced, which gives up its disk. Each of its groups must have a

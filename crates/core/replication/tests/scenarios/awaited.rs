@@ -53,7 +53,8 @@ fn a_leader_that_waits_for_a_dead_witness_lets_it_be_replaced() {
     assert!(awaited[0].contains("to store the change of leader"), "{awaited:?}");
 
     let address = Address { api: "witness:1".into(), peer: "witness:2".into() };
-    let change = Change::Replace { name: "witness".into(), since: 0, address };
+    let stopped = ["b1", "b2", "b3"].map(String::from).into();
+    let change = Change::Replace { name: "witness".into(), since: 0, address, stopped };
     let leader = overview.groups[0].leader.unwrap().0;
     world.node(leader).change_machines(&change).unwrap();
     world.run(100 * MS);

@@ -1029,6 +1029,22 @@ fn the_ledger_resumes_after_a_power_loss_although_a_voters_disk_has_a_former_log
     assert!(world.serves());
 }
 
+/// A recovery may have given site A up, and a new witness or a new site B would let it serve a second ledger.
+#[test]
+fn a_site_that_is_out_of_contact_does_not_replace_its_witness_unasked() {
+    let mut world = World::founded_as_in_production();
+    world.kill(SITE_B);
+    world.run(SECOND);
+    world.kill(WITNESS);
+    world.run(SECOND);
+    for (name, stopped) in [("witness", &[][..]), ("witness", &["b1", "b2"]), ("b1", &[])] {
+        let address = Address { api: "new:1".into(), peer: "new:2".into() };
+        let stopped = stopped.iter().map(|&it| it.into()).collect();
+        let change = Change::Replace { name: name.into(), since: 0, address, stopped };
+        assert!(world.node(1).change_machines(&change).is_err(), "{name} is replaced");
+    }
+}
+
 mod known_issues {
     use super::*;
 
@@ -1043,20 +1059,6 @@ mod known_issues {
         world.start(&[3]);
         world.run(2 * SECOND);
         assert!(!world.node(1).overview().waiting_for.is_empty(), "no trace of the loss is left");
-    }
-
-    /// A recovery may have given site A up, and a new witness would let it serve a second ledger.
-    #[test]
-    #[should_panic(expected = "the witness is replaced")]
-    fn a_site_that_is_out_of_contact_does_not_replace_its_witness_unasked() {
-        let mut world = World::founded_as_in_production();
-        world.kill(SITE_B);
-        world.run(SECOND);
-        world.kill(WITNESS);
-        world.run(SECOND);
-        let address = Address { api: "new:1".into(), peer: "new:2".into() };
-        let change = Change::Replace { name: "witness".into(), since: 0, address };
-        assert!(world.node(1).change_machines(&change).is_err(), "the witness is replaced");
     }
 
     /// The ledger's topology has no such machine, so no node takes its heartbeats.

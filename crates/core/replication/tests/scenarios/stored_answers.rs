@@ -25,7 +25,7 @@ fn replace_b2(world: &mut World) {
     world.kill(&[5]);
     world.run(SECOND);
     let address = Address { api: "b2:1".into(), peer: "b2:2".into() };
-    let change = Change::Replace { name: "b2".into(), since: 0, address };
+    let change = Change::Replace { name: "b2".into(), since: 0, address, stopped: Vec::new() };
     world.node(1).change_machines(&change).unwrap();
     world.run(100 * MS);
     assert!(change.is_made(world.node(3).topology()), "b2 is not replaced");
