@@ -1,17 +1,22 @@
-# replication-114: Emptying the node that holds lost transfers leaves no trace of the loss
+# replication-114: Emptying the node that holds lost transfers left no trace of the loss
 
-**Status:** Open. No fix was tried.
+**Status:** Fixed.
 
 **Found by:** A model that read 45a28ac3.
 
-## How it shows
-The status names a node as holding transfers that the ledger has lost. An operator empties and starts it, and does not run `meridian recover --announce-loss`. The status is then clean, and the members are never told.
+## How it showed
+The status named a node as holding transfers that the ledger had lost. An operator emptied and started it, and did not run `meridian recover --announce-loss`. The status was then clean, and the members were never told.
 
 ## Cause
-Only that node stores the finding.
+Only that node stored the finding.
 
-## What a fix needs
-The other nodes must store it until a recovery, which changes a stored format. A node that is merely too old to compare is named too, so an operator also needs an audited way to dismiss it.
+## Fix
+Every data node stores it, the status asks for the announcement, and any recovery makes it: see [decision 405](../decisions/405-every-node-stores-that-a-history-was-lost.md).
 
-## Test
-`the_status_still_tells_of_a_loss_after_the_node_that_showed_it_was_emptied` is expected to fail.
+## Tests
+`the_status_still_tells_of_a_loss_after_the_node_that_showed_it_was_emptied` was expected to fail, and now also restarts every node. `a_loss_is_announced_although_the_node_that_showed_it_was_emptied` does the same
+on real processes, and `a_loss_that_a_data_node_has_stored_is_announced_unasked` covers the plan.
+Two scenarios demanded an empty status after the node was emptied, which is this bug. They now demand that one line and no other.
+
+## Cost
+A heartbeat has one more byte. The ledger goes on serving until the operator acts.

@@ -1,6 +1,6 @@
 # replication-22: A node that had got all its replicas in a lost history deleted the only copy of that history
 
-**Status:** Partly fixed. The node keeps its disk and is named. A machine that was added only in the lost history keeps its disk too, but is not named.
+**Status:** Partly fixed. The node keeps its disk and is named. A machine that was added only in the lost history keeps its disk too. It is named unless the ledger's topology has since reached as high a version as its own.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -56,3 +56,11 @@ By reading, the witness's new fields are dropped or never read, and a recovery's
 
 Two things remain by reading. A restart starts the replicas of the stored topology although former logs are unconfirmed, but it deletes none and does not load their epochs.
 And a verdict lacks the guard of `has_rival_leader`, so a just-woken leader of a lost history could contradict an honest log. It would have to have the ledger's topology and the highest term, and to have heard none of its group's other replicas yet.
+
+## The machine is named
+Partition 0's leader stores the names once the version with which it outbids the lost topology has committed in its own term, and [every data node keeps them until a recovery](../decisions/405-every-node-stores-that-a-history-was-lost.md).
+`the_status_names_a_machine_that_was_added_only_in_a_lost_history` now passes, after a restart and at every data node. It was not run on real processes.
+That test had never reached its situation, because the scenarios started every node with a topology that had a4. It now checks that the ledger lacks it.
+
+If the machine's version is not the later one, the ledger sees only a machine that was removed while it was down. Its last log line no longer tells the operator to erase the disk in that case.
+`the_status_names_a_machine_of_a_lost_history_although_the_ledger_has_a_later_topology` is expected to fail. Closing it needs a list of former machines in the topology, which earlier ledgers lack.

@@ -29,4 +29,4 @@ We first meant to list them in the dry run. But no single log knows the stable e
 
 ## What is left
 
-Nothing forces the operator to announce. One who empties the node that held the lost transfers, and does no more, leaves no trace of the loss.
+Nothing forces the operator to announce, but [the status asks for it until then](405-every-node-stores-that-a-history-was-lost.md).

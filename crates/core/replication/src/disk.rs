@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::answer::Relayed;
 use crate::claim::Claims;
-use crate::codec::decode;
+use crate::codec::{decode_exact, decode_first};
 use crate::grant::Grant;
 use crate::log_id::LogId;
+use crate::loss::Loss;
 use crate::topology::{GroupId, Topology};
 
 /// The [lost end](StoredLog::lost_ends) of a log that is known to have lost its last writes, but not
@@ -90,7 +91,7 @@ pub type Remnants = BTreeMap<u64, Entry>;
 
 impl StoredLog {
     pub fn topology(&self) -> Option<Topology> {
-        decode::<NodeState>(self.node_state.as_deref()).topology.as_deref().cloned()
+        NodeState::decode(self.node_state.as_deref()).topology.as_deref().cloned()
     }
 }
 
@@ -120,4 +121,14 @@ pub(crate) struct NodeState {
     pub topology: Option<Arc<Topology>>,
     /// What a data node knows of its peers' answers, which shows whether one has been reverted.
     pub answers: Arc<[Relayed]>,
+    /// Without one, the state has the bytes of data format 20.
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub loss: Option<Loss>,
+}
+
+impl NodeState {
+    pub fn decode(bytes: Option<&[u8]>) -> Self {
+        let (state, rest): (Self, _) = bytes.map(decode_first).unwrap_or_default();
+        Self { loss: if rest.is_empty() { None } else { decode_exact(rest) }, ..state }
+    }
 }

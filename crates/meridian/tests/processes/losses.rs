@@ -110,6 +110,25 @@ fn the_procedure_for_a_node_that_holds_lost_transfers_ends_with_a_new_ledger_id(
 }
 
 #[test]
+fn a_loss_is_announced_although_the_node_that_showed_it_was_emptied() {
+    let dir = lose_an_invoice_on_all_disks_but_one();
+    resume_without_the_disk_of_a3(&dir);
+    lab(&dir, &["start a3"]);
+    let says = |text| ask(&dir, "status")["waiting_for"].to_string().contains(text);
+    until(|| says("are LOST from the ledger"));
+    assert!(!was_settled(&dir, 30));
+    lab(&dir, &["kill all", "wipe a3", "start all"]);
+    assert!(was_settled(&dir, 10));
+    until(|| says("--announce-loss"));
+
+    lab(&dir, &["kill all"]);
+    let report = dir.succeed("recover --yes --accept-loss any --timeout 60 --cluster lab.json");
+    assert!(report["verdict"].as_str().unwrap().contains("of any age may be LOST"), "{report}");
+    rejoin(&dir, &[]);
+    assert!(!says("LOST"));
+}
+
+#[test]
 fn the_procedure_for_two_histories_ends_with_a_new_ledger_id() {
     let dir = lose_an_invoice_on_all_disks_but_one();
     resume_without_the_disk_of_a3(&dir);

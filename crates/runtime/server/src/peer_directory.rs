@@ -30,7 +30,8 @@ pub(crate) struct Introduction {
 pub(crate) enum PeerRejected {
     #[error(
         "this machine, {0}, has been replaced or removed, and takes no part any more. Disable its service, \
-         and erase its data directory"
+         and erase its data directory. But if no operator has replaced or removed it, keep that: the ledger \
+         has lost the history that added it, which must be given up as docs/runbook.md says"
     )]
     ThisNode(String),
     #[error("it is not the machine that the cluster now knows as {0}, if there is one")]

@@ -1,6 +1,7 @@
 //! Which nodes have logs of different histories: see `replica::log_identity`.
 
 use super::ClusterView;
+use crate::loss::Loss;
 use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
 
@@ -18,6 +19,20 @@ impl ClusterView {
                 self.disputed = self.disputed | rivals.with(node);
             }
         }
+    }
+
+    pub fn loss(&self) -> Option<&Loss> {
+        self.loss.as_ref()
+    }
+
+    pub fn note_loss(&mut self, Loss { strangers }: &Loss) {
+        if self.loss.is_none() {
+            tracing::error!(
+                event = "loss_found",
+                "the ledger has had two histories, and a recovery must announce that to the members"
+            );
+        }
+        self.loss.get_or_insert_default().strangers.extend(strangers.iter().cloned());
     }
 
     fn found_by(&self, node: NodeId) -> NodeSet {

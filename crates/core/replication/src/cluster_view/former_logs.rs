@@ -34,8 +34,11 @@ impl ClusterView {
 
     /// Whether a group serves from another history than this node's former log of it.
     pub fn is_former_log_contradicted(&self) -> bool {
-        let mut logs = self.former_logs.iter();
-        logs.any(|(&group, &marks)| self.verdict(group, marks) == Some(Verdict::Contradicted))
+        self.has_verdict(Verdict::Contradicted) || self.has_verdict(Verdict::TooOld)
+    }
+
+    pub fn has_verdict(&self, verdict: Verdict) -> bool {
+        self.former_logs.iter().any(|(&group, &marks)| self.verdict(group, marks) == Some(verdict))
     }
 
     /// Only a leader that can commit is believed. Another replica may be of the lost history too.

@@ -121,6 +121,11 @@ impl History {
         entry <= LogId::RESTORED || self.term_at(entry.index) == Some(entry.term)
     }
 
+    /// Whether the entry is from a time of which no term is kept.
+    pub(crate) fn has_forgotten(&self, entry: LogId) -> bool {
+        entry > LogId::RESTORED && self.term_at(entry.index).is_none()
+    }
+
     /// It is `None` if the log has no entry of this term.
     pub fn fingerprint(&self, term: u64) -> Option<Fingerprint> {
         let place = self.0.binary_search_by_key(&term, |it| it.first.term).ok()?;

@@ -83,7 +83,8 @@ impl Replicator {
                 };
                 let statuses = self.cluster.topology().groups().zip(heartbeat.statuses.iter());
                 heartbeat.statuses = statuses.map(believed).collect();
-                (heartbeat.has_withdrawn, heartbeat.former_logs) = Default::default();
+                (heartbeat.has_withdrawn, heartbeat.former_logs, heartbeat.loss) =
+                    Default::default();
                 heartbeat.disk.sync_time = heartbeat.disk.sync_time.min(SYNC_TIME_MAX);
                 // It judges the sites, and has no part in the commit's path to report on.
                 heartbeat.health = Report::verdict(heartbeat.health.slow_site);

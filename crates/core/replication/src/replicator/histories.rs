@@ -2,6 +2,8 @@
 //! together, so one lost entry sets all of a node's replicas apart.
 
 use super::Replicator;
+use crate::loss::Loss;
+use crate::packet::Verdict;
 use crate::replica::Replica;
 use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
@@ -55,6 +57,11 @@ impl Replicator {
         let compare =
             |found, replica: &mut Replica| found | replica.compare_histories(&self.cluster);
         let found = self.replicas.iter_mut().fold(NodeSet::EMPTY, compare);
+        if self.replicas.iter().any(|it| it.proves_two_histories(&self.cluster))
+            || self.cluster.has_verdict(Verdict::Contradicted)
+        {
+            self.cluster.note_loss(&Loss::default());
+        }
         let before = self.cluster.diverged();
         self.cluster.note_divergence(found);
         if !before.covers(self.cluster.diverged()) {

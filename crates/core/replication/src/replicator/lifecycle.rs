@@ -15,6 +15,7 @@ use std::sync::Arc;
 use super::{Displaced, Replicator};
 use crate::disk::GroupWrite;
 use crate::effect::Effect;
+use crate::loss::Loss;
 use crate::membership::machines::{Change, ChangeRefused};
 use crate::replica::{self, Replica};
 use crate::rules::Rule;
@@ -104,6 +105,9 @@ impl Replicator {
             let version = next.version();
             tracing::warn!(version, "a peer has a topology that this leader's log lacks");
             let present = Topology { version: version + 1, ..Topology::clone(cluster.topology()) };
+            let names = next.machines.values().map(|it| it.name.clone());
+            let strangers = names.filter(|it| present.find(it).is_none()).collect();
+            self.outbidding = replica.leading().map(|term| (term, version + 1, Loss { strangers }));
             replica.decide(cluster, present);
         }
     }
@@ -144,6 +148,12 @@ impl Replicator {
     pub(super) fn follow_topology(&mut self) {
         if let Some(decided) = self.replicas.get_mut(GroupId::FIRST).and_then(Replica::take_decided)
         {
+            // A deposed leader may merely have missed the version that it tried to outbid.
+            if let Some((term, version, loss)) = self.outbidding.take()
+                && (self.leading(GroupId::FIRST), decided.version()) == (Some(term), version)
+            {
+                self.cluster.note_loss(&loss);
+            }
             self.adopt_topology(decided);
         }
         let cluster = &mut self.cluster;

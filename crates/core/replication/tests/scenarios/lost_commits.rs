@@ -65,6 +65,12 @@ fn assert_only_a3_is_named(world: &mut World) {
     }
 }
 
+#[track_caller]
+fn assert_only_the_announcement_is_awaited(world: &mut World) {
+    let awaited = world.node(1).overview().waiting_for;
+    assert!(awaited.len() == 1 && awaited[0].contains("--announce-loss"), "{awaited:?}");
+}
+
 fn grow_the_logs(world: &mut World, seconds: u32) {
     world.proposing = true;
     world.run(seconds * SECOND);
@@ -98,7 +104,7 @@ fn a_node_remembers_its_lost_commits_until_its_disk_is_emptied() {
     world.machine(3).disk = Disk::default();
     world.start(&[3]);
     world.run(2 * SECOND);
-    assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
+    assert_only_the_announcement_is_awaited(&mut world);
 }
 
 /// A restart drops each log before its checkpoint, so no entry is left to compare a3's with.
@@ -335,7 +341,7 @@ fn an_emptied_node_is_not_judged_by_its_earlier_log() {
     world.cut(&[3], &[6]);
     world.start(&[3]);
     world.run(2 * SECOND);
-    assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
+    assert_only_the_announcement_is_awaited(&mut world);
 }
 
 /// Site A and the witness go back to a time when that site served alone, while site B still has its
@@ -728,7 +734,19 @@ fn a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed() {
 
 /// Replicas moved to a4 in the lost history, and in that one alone. a3 and a4 are down.
 fn resume_without_the_moves_to_a4() -> World {
+    lose_the_moves_to_a4(World::founded_as_in_production())
+}
+
+/// The same, but the others' cluster files lack a4 too, so the ledger has no such machine.
+fn resume_without_a4() -> World {
     let mut world = World::founded_as_in_production();
+    world.earlier_file = Some(world.topology.clone());
+    let mut world = lose_the_moves_to_a4(world);
+    assert_eq!(world.node(1).topology().find("a4"), None);
+    world
+}
+
+fn lose_the_moves_to_a4(mut world: World) -> World {
     world.proposing = false;
     world.run(300 * MS);
     let earlier: Vec<_> = OTHERS.iter().map(|&it| world.machine(it).disk.clone()).collect();
@@ -1045,38 +1063,70 @@ fn a_site_that_is_out_of_contact_does_not_replace_its_witness_unasked() {
     }
 }
 
+#[test]
+fn the_status_still_tells_of_a_loss_after_the_node_that_showed_it_was_emptied() {
+    let mut world = resume_without_the_last_commits();
+    assert_a3_keeps_its_disk_and_is_named(&mut world);
+    world.kill(ALL);
+    world.machine(3).disk = Disk::default();
+    world.start(ALL);
+    grow_the_logs(&mut world, 2);
+    assert_only_the_announcement_is_awaited(&mut world);
+    assert!(world.serves());
+
+    world.kill(ALL);
+    world.machine(1).disk.convert(NodeId(1));
+    world.start(&[1]);
+    assert!(!world.node(1).overview().waiting_for.concat().contains("LOST"));
+}
+
+/// The ledger's topology has no such machine, so no node takes its heartbeats.
+#[test]
+fn the_status_names_a_machine_that_was_added_only_in_a_lost_history() {
+    let mut world = resume_without_a4();
+    let before = last_entries(&world.machine(8).disk);
+    world.machine(8).disk.given_up = true;
+    world.start(&[8]);
+    world.run(SECOND);
+    let present = world.node(1).topology().clone();
+    world.node(8).learn_topology(present);
+    world.run(SECOND);
+    assert!(last_entries(&world.machine(8).disk) == before, "a4 has deleted its logs");
+    world.kill(&[8]);
+    restart_the_others(&mut world);
+    for node in [1, 2, 4, 5, 6] {
+        let awaited = world.node(node).overview().waiting_for;
+        let is_named = awaited.iter().any(|it| it.starts_with("a4 to be examined"));
+        assert!(is_named, "a4 is not named: {awaited:?}");
+    }
+}
+
 mod known_issues {
     use super::*;
 
-    /// Only a3 has stored the finding.
-    #[test]
-    #[should_panic(expected = "no trace of the loss")]
-    fn the_status_still_tells_of_a_loss_after_the_node_that_showed_it_was_emptied() {
-        let mut world = resume_without_the_last_commits();
-        assert_a3_keeps_its_disk_and_is_named(&mut world);
-        world.kill(&[3]);
-        world.machine(3).disk = Disk::default();
-        world.start(&[3]);
-        world.run(2 * SECOND);
-        assert!(!world.node(1).overview().waiting_for.is_empty(), "no trace of the loss is left");
-    }
-
-    /// The ledger's topology has no such machine, so no node takes its heartbeats.
+    /// The topology keeps no former machines, so a4 looks like one that was removed while it was down.
     #[test]
     #[should_panic(expected = "a4 is not named")]
-    fn the_status_names_a_machine_that_was_added_only_in_a_lost_history() {
-        let mut world = resume_without_the_moves_to_a4();
-        let before = last_entries(&world.machine(8).disk);
-        world.machine(8).disk.given_up = true;
+    fn the_status_names_a_machine_of_a_lost_history_although_the_ledger_has_a_later_topology() {
+        let mut world = resume_without_a4();
         world.start(&[8]);
+        let lost = world.node(8).topology().clone();
+        world.kill(&[6, 8]);
         world.run(SECOND);
-        let present = world.node(1).topology().clone();
-        world.node(8).learn_topology(present);
+        for _ in 0..=lost.version() {
+            let since = world.node(1).topology().machine(NodeId(6)).unwrap().since;
+            let address = Address { api: "new:1".into(), peer: "new:2".into() };
+            let change = Change::Replace { name: "b3".into(), since, address, stopped: Vec::new() };
+            world.node(1).change_machines(&change).unwrap();
+            world.run(50 * MS);
+        }
+        assert!(world.node(1).topology().version() > lost.version());
+        world.node(1).learn_topology(lost);
         world.run(SECOND);
-        assert!(last_entries(&world.machine(8).disk) == before, "a4 has deleted its logs");
-        let awaited = world.node(1).overview().waiting_for;
-        let is_named = awaited.iter().any(|it| it.starts_with("a4 to be examined"));
-        assert!(is_named, "a4 is not named: {awaited:?}");
+        assert!(
+            world.node(1).overview().waiting_for.concat().contains("a4 to be examined"),
+            "a4 is not named"
+        );
     }
 
     /// No leader can say that it lacks a3's topology, because they all start together.

@@ -177,6 +177,8 @@ pub struct World {
     pub checkpointing: bool,
     /// The topology that a node is given at its start.
     pub topology: Topology,
+    /// The nodes that are in this one are given it instead.
+    pub earlier_file: Option<Topology>,
     machines: Vec<Machine>,
     cuts: BTreeSet<(u8, u8)>,
     is_lost: Option<Filter>,
@@ -240,6 +242,7 @@ impl World {
             fetch_time: 100 * MS,
             proposing: true,
             checkpointing: true,
+            earlier_file: None,
             topology: Self::topology().with_rotating_roles(),
             machines: ALL
                 .iter()
@@ -272,7 +275,10 @@ impl World {
                 .iter()
                 .map(|(&group, (applied, _))| (group, applied.clone()))
                 .collect();
-            let (topology, tuning) = (self.topology.clone(), self.tuning.clone());
+            let earlier =
+                self.earlier_file.as_ref().filter(|it| it.machine(NodeId(node)).is_some());
+            let (topology, tuning) =
+                (earlier.unwrap_or(&self.topology).clone(), self.tuning.clone());
             let replicator = Replicator::start(
                 NodeId(node),
                 topology,

@@ -18,6 +18,7 @@
 use crate::cluster_view::ClusterView;
 use crate::failover::restart_recovery::RestartRecovery;
 use crate::log::marks::Marks;
+use crate::log_id::LogId;
 use crate::packet::Verdict;
 use crate::replica::Replica;
 use crate::replica_status::ReplicaStatus;
@@ -42,8 +43,15 @@ impl Replica {
         self.log_identity.diverged
     }
 
+    /// Whether one of those peers has a log that is not merely too old to compare.
+    pub fn proves_two_histories(&self, cluster: &ClusterView) -> bool {
+        let statuses =
+            self.log_identity.diverged.iter().filter_map(|it| cluster.status(it, self.group));
+        statuses.map(last_commit).any(|theirs| !self.log().history().has_forgotten(theirs))
+    }
+
     fn has_last_commit_of(&self, status: &ReplicaStatus) -> bool {
-        let theirs = status.stranded_marks.map_or(status.committed, Marks::committed);
+        let theirs = last_commit(status);
         !status.holds_lost_commits
             && theirs.index <= self.storage.durable.index
             && self.log().history().has(theirs)
@@ -77,7 +85,8 @@ impl Replica {
         self.leading()?;
         let own = self.committed_position();
         if marks.contradict_log(self.log(), own, recovered_in) {
-            return Some(Verdict::Contradicted);
+            let is_too_old = self.log().history().has_forgotten(marks.committed());
+            return Some(if is_too_old { Verdict::TooOld } else { Verdict::Contradicted });
         }
         (marks.committed().index <= own.index && self.has_let_go_of(holder))
             .then_some(Verdict::Confirmed)
@@ -128,4 +137,8 @@ impl Replica {
         self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         self.drain_raft(cluster);
     }
+}
+
+fn last_commit(status: &ReplicaStatus) -> LogId {
+    status.stranded_marks.map_or(status.committed, Marks::committed)
 }
