@@ -1,6 +1,6 @@
 # promises-2: A node that held commits which the others had lost waited silently
 
-**Status:** Partly fixed. Three limits remain, each with a test that is expected to fail. A commit that its node does not know of is kept since [the ledger waits for its learners](replication-111-the-ledger-resumed-without-its-learners.md), unless that node ran on another disk meanwhile.
+**Status:** Partly fixed. Two [narrow limits](#pins-and-check-values) remain, each with a test that is expected to fail. A commit that its node does not know of is kept since [the ledger waits for its learners](replication-111-the-ledger-resumed-without-its-learners.md), unless that node ran on another disk meanwhile.
 
 **Found by:** The reviewing models of `eb8aab4`.
 
@@ -112,3 +112,19 @@ The setup that moved into `strand_the_lost_commits_of_a_reverted_leader` has the
 The witness also receives the plan twice, and sends it back twice. With two partitions the plans had 77 to 217 KB. With 256 partitions and under 700 entries in each, one had 14 MB, of which 10 MB were samples, and every
 survivor was converted. That cluster was too large for the test machine to serve, before the recovery or after it. We then filled that plan with the samples of a billion entries a partition. It had 136 MB, and the witness needed
 4.4 s and 706 MB of memory to convert. At the 10 Mbit/s that we recommend for a witness, the four transfers would take seven minutes, or ten seconds with the default six partitions.
+
+## Pins and check values
+We had argued that the peers cannot know which index they will be asked about. They nearly do: see [decision 406](../decisions/406-pin-the-place-where-a-replica-was-last-heard.md).
+
+| Limit | Now | Test |
+|---|---|---|
+| Few lost commits, long ago | Named, by the pinned samples | `a_node_with_few_lost_commits_is_named_although_the_reverted_nodes_have_long_gone_on` |
+| A node has missed 8,000 leaders | It rejoins, by the pinned terms | `a_node_that_has_lost_nothing_rejoins_after_any_number_of_leaders`, and `a_node_with_lost_commits_is_named_after_any_number_of_leaders` |
+| A bit flips in a sample | Each is held twice in memory, and is unknown if the two differ | `a_healthy_node_rejoins_although_the_leaders_samples_are_corrupt` |
+| A bit flips in a payload | A payload that does not fit its running hash is compared with nothing | `a_payload_in_which_a_bit_has_flipped_gives_no_sample` |
+
+None of these can be produced on real processes in a test's time.
+
+**What is left** is a disk that returns after its node has run on another, since no pin marks its place. That can be any index, so only an unbounded record could answer for it.
+`few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk` and `a_node_that_has_lost_nothing_rejoins_although_the_others_have_forgotten_its_term` are expected to fail.
+In the second the status now says *too old to compare*, and reports no loss.

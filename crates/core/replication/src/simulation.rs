@@ -365,7 +365,13 @@ impl Claim {
 impl Applied {
     /// Makes a checkpoint look as if its term were the oldest that it could keep.
     pub fn forget_earlier_terms(&mut self) {
-        self.history.forget_earlier_terms();
+        self.samples.unpin();
+        self.forget_unpinned_terms();
+    }
+
+    /// The same, but it keeps what it has pinned for the replicas that are away.
+    pub fn forget_unpinned_terms(&mut self) {
+        self.history.forget_earlier_terms(&self.samples.pinned());
     }
 
     /// Flips a bit in the checkpoint's sample of this entry.

@@ -16,9 +16,14 @@ use crate::log::samples::Sample;
 use crate::log_id::LogId;
 
 /// How many terms a checkpoint keeps. Each takes about 15 bytes of its header, which is limited to
-/// 256 KiB, and also holds `samples`. A replica that has missed more leaders than this counts as being
-/// of another history, because nothing shows that it is not.
+/// 256 KiB, and also holds `samples`. It also keeps the terms around each of their pins. Any other log that
+/// is older counts as being of another history, because nothing shows that it is not.
 const KEPT: usize = 8_000;
+/// How many terms are kept on either side of a pinned one. A replica's stored commit may be a little before or
+/// after the last that it reported.
+const AROUND_A_PIN: usize = 2;
+/// The fingerprint of a term that only marks the end of a pinned one. Nothing is known from there to the next.
+const GAP: Fingerprint = Fingerprint(u64::MAX);
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct History(Vec<Term>);
@@ -89,21 +94,38 @@ impl History {
         }
     }
 
-    /// What is left of it once it has had more terms than a checkpoint keeps.
-    #[cfg(feature = "simulation")]
-    pub(crate) fn forget_earlier_terms(&mut self) {
-        self.0.drain(..self.0.len() - 1);
-    }
-
     /// What a checkpoint at this index keeps.
-    pub(crate) fn through(&self, index: u64) -> Self {
-        let terms = self.terms_through(index);
-        Self(terms[terms.len().saturating_sub(KEPT)..].to_vec())
+    pub(crate) fn through(&self, index: u64, pinned: &[u64]) -> Self {
+        let mut kept = Self(self.terms_through(index).to_vec());
+        kept.compact(index, pinned);
+        kept
     }
 
     /// Drops the terms that a checkpoint at this index would not keep.
-    pub(crate) fn compact(&mut self, index: u64) {
-        self.0.drain(..self.terms_through(index).len().saturating_sub(KEPT));
+    pub(crate) fn compact(&mut self, index: u64, pinned: &[u64]) {
+        self.forget_first(self.terms_through(index).len().saturating_sub(KEPT), pinned);
+    }
+
+    fn forget_first(&mut self, count: usize, pinned: &[u64]) {
+        if count == 0 {
+            return;
+        }
+        let places: Vec<_> =
+            pinned.iter().filter_map(|&it| self.terms_through(it).len().checked_sub(1)).collect();
+        let is_kept = |place: usize| {
+            place >= count || places.iter().any(|it| it.abs_diff(place) <= AROUND_A_PIN)
+        };
+        let kept = self.0.iter().enumerate().filter_map(|(place, &term)| match is_kept(place) {
+            true => Some(term),
+            false => is_kept(place.checked_sub(1)?).then_some(Term { fingerprint: GAP, ..term }),
+        });
+        self.0 = kept.collect();
+    }
+
+    /// What is left of it once it has had more terms than a checkpoint keeps.
+    #[cfg(feature = "simulation")]
+    pub(crate) fn forget_earlier_terms(&mut self, pinned: &[u64]) {
+        self.forget_first(self.0.len() - 1, pinned);
     }
 
     fn terms_through(&self, index: u64) -> &[Term] {
@@ -112,7 +134,7 @@ impl History {
 
     /// The term of the entry at this index, if the log reaches that far.
     pub(crate) fn term_at(&self, index: u64) -> Option<u64> {
-        Some(self.terms_through(index).last()?.first.term)
+        Some(self.terms_through(index).last().filter(|it| it.fingerprint != GAP)?.first.term)
     }
 
     /// Whether the log has this entry, if it reaches that far. No leader wrote the positions at which a
@@ -129,7 +151,7 @@ impl History {
     /// It is `None` if the log has no entry of this term.
     pub fn fingerprint(&self, term: u64) -> Option<Fingerprint> {
         let place = self.0.binary_search_by_key(&term, |it| it.first.term).ok()?;
-        Some(self.0[place].fingerprint)
+        Some(self.0[place].fingerprint).filter(|&it| it != GAP)
     }
 
     /// Whether another log, which has this fingerprint for the term, got the term from another leader,
@@ -138,9 +160,15 @@ impl History {
         self.fingerprint(term).is_some_and(|own| own != theirs)
     }
 
-    /// The first position of each term, oldest first.
+    /// The first position of the last term.
+    pub(crate) fn last_term(&self) -> Option<LogId> {
+        self.0.last().map(|term| term.first)
+    }
+
+    /// The first position of each term since the last gap, oldest first.
     pub fn terms(&self) -> impl DoubleEndedIterator<Item = LogId> + ExactSizeIterator {
-        self.0.iter().map(|term| term.first)
+        let after_gap = self.0.iter().rposition(|it| it.fingerprint == GAP).map_or(0, |it| it + 1);
+        self.0[after_gap..].iter().map(|term| term.first)
     }
 }
 
@@ -161,11 +189,32 @@ mod tests {
     fn a_checkpoints_history_fits_its_header_after_any_number_of_leaders() {
         let entries: Vec<_> = (2..100_000).map(|term| (term << 20, term << 40, term)).collect();
         let (mut history, (term, index, _)) = (history(&entries), entries[90_000]);
-        let kept = history.through(index);
+        let kept = history.through(index, &[]);
         assert!(crate::codec::encode(&kept).len() < 220 << 10);
         assert_eq!((kept.term_at(index), kept.term_at(1)), (Some(term), None));
-        history.compact(index);
-        assert_eq!(history.through(index), kept);
+        history.compact(index, &[]);
+        assert_eq!(history.through(index, &[]), kept);
+    }
+
+    #[test]
+    fn a_pinned_term_outlasts_any_number_of_leaders_and_vouches_for_nothing_after_it() {
+        let at = |term| LogId { term, index: 10 * term };
+        let (mut history, pinned) = (History::starting_at(LogId::ORIGIN), [at(50).index + 3]);
+        for term in 2..30_000 {
+            history.append(at(term), term);
+            if term % 700 == 0 {
+                history.compact(at(term).index, &pinned);
+            }
+        }
+        let kept = history.through(at(29_999).index, &pinned);
+        assert!(kept.0.len() <= KEPT + 2 * AROUND_A_PIN + 2);
+        for term in 2..20_000 {
+            let is_kept = (48..=52).contains(&term);
+            assert_eq!((kept.has(at(term)), kept.fingerprint(term).is_some()), (is_kept, is_kept));
+            assert_eq!(kept.has_forgotten(at(term)), !is_kept);
+        }
+        assert!(!kept.has(LogId { term: 52, index: at(53).index }));
+        assert!(kept.terms().eq((22_000..30_000).map(at)));
     }
 
     #[test]

@@ -154,10 +154,11 @@ impl Log {
         self.window.range((index - self.window_start()) as usize..)
     }
 
-    /// It is `None` unless the entry is in memory.
+    /// It is `None` unless the entry is in memory, and still fits its running hash. A bit that has flipped in one
+    /// copy must not look like another history.
     pub fn payload_fingerprint(&self, index: u64) -> Option<Fingerprint> {
         let entry = self.window.get(index.checked_sub(self.window_start())? as usize)?;
-        Some(Fingerprint::of_payload(&entry.data))
+        self.entry_id(index - 1)?.precedes(entry).then(|| Fingerprint::of_payload(&entry.data))
     }
 
     fn sample(&self, index: u64) -> Sample {
@@ -176,6 +177,15 @@ impl Log {
         let mut samples = self.samples.clone();
         (self.applied.index + 1..=index).for_each(|it| samples.push(it, self.sample(it)));
         samples
+    }
+
+    pub fn history_at(&self, index: u64) -> History {
+        self.history.through(index, &self.samples.pinned())
+    }
+
+    /// Keeps what it takes to compare a log that ends near `index`, however long this one grows.
+    pub fn pin(&mut self, index: u64, is_needed: impl Fn(u64) -> bool) {
+        self.samples.pin(self.applied.index, index, is_needed);
     }
 
     pub fn controls_after(&self, index: u64) -> impl Iterator<Item = (LogId, Control)> {
@@ -242,9 +252,9 @@ impl Log {
     /// Counts one more entry as applied, after which it may leave memory.
     pub fn apply_next(&mut self, window_bytes: u64) {
         assert!(self.applied.index < self.handed_out, "there is no entry to apply");
+        self.samples.push(self.applied.index + 1, self.sample(self.applied.index + 1));
         let entry = &self.window[(self.applied.index + 1 - self.window_start()) as usize];
         self.applied = LogId::of(entry);
-        self.samples.push(entry.index, Fingerprint::of_payload(&entry.data).sample());
         self.unapplied_bytes -= weight(entry);
         self.applied_bytes += weight(entry);
         if let Some((position, control)) =
@@ -263,7 +273,7 @@ impl Log {
         let base = self.position(index).expect("compacting backwards");
         self.hashes.drain(..(index - self.base.index) as usize);
         self.base = base;
-        self.history.compact(index);
+        self.history.compact(index, &self.samples.pinned());
     }
 }
 
@@ -297,5 +307,24 @@ impl Storage for Log {
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_payload_in_which_a_bit_has_flipped_gives_no_sample() {
+        let mut entry = Entry { term: 1, index: 11, data: "paid".into(), ..Entry::default() };
+        entry_id::stamp(&mut entry, Fingerprint::default());
+        let [sound, flipped] = ["paid", "pain"].map(|data| {
+            let mut log = Log::after(Applied::placeholder(10));
+            log.append(Entry { data: data.into(), ..entry.clone() });
+            log.hand_out_next();
+            log.apply_next(0);
+            log.last_samples(11)
+        });
+        assert!(sound != LastSamples::default() && !sound.differ_from(&flipped));
     }
 }

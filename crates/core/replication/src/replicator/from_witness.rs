@@ -5,8 +5,7 @@
 //! nobody can check a voter's memory. The caller checks the topology that it passes on.
 //!
 //! Invariant: nothing from the witness puts an entry into a log, moves a commit index except as one
-//! acknowledgement, or does harm that outlasts the witness's replacement. The exception is that it can
-//! force so many elections that an absent replica's log becomes too old to compare: see `log::history`.
+//! acknowledgement, or does harm that outlasts the witness's replacement.
 //!
 //! See "A false witness" in docs/security.md.
 

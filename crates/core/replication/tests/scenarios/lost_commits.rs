@@ -646,6 +646,13 @@ fn strand_the_lost_commits_of_a_reverted_leader() -> World {
 /// The histories part after an index that is a multiple of four, and a3 has this many commits beyond it.
 /// The others then commit 1,500 more, and restart.
 fn revert_the_others_and_go_far_beyond(commits: usize) -> World {
+    revert_the_others_and_go_far_beyond_with(commits, |_| {})
+}
+
+fn revert_the_others_and_go_far_beyond_with(
+    commits: usize,
+    before_a3_stops: fn(&mut World),
+) -> World {
     let [mut lost, mut reverted] = [commits, 0].map(|count| {
         let mut world = World::founded_as_in_production();
         world.proposing = false;
@@ -658,6 +665,7 @@ fn revert_the_others_and_go_far_beyond(commits: usize) -> World {
         world.run(300 * MS);
         world
     });
+    before_a3_stops(&mut reverted);
     reverted.kill(&[3]);
     reverted.machine(3).disk = lost.machine(3).disk.clone();
     reverted.machine(3).disk.given_up = true;
@@ -1101,6 +1109,62 @@ fn the_status_names_a_machine_that_was_added_only_in_a_lost_history() {
     }
 }
 
+/// The peers keep only every fourth entry from that long ago, except where a3 was last heard of.
+#[test]
+fn a_node_with_few_lost_commits_is_named_although_the_reverted_nodes_have_long_gone_on() {
+    assert_a3_keeps_its_disk_and_is_named(&mut revert_the_others_and_go_far_beyond(1));
+}
+
+/// The others' checkpoints keep what they would after any number of leaders.
+fn let_the_others_outlive_their_terms(world: &mut World) {
+    for _ in 0..5 {
+        grow_the_logs(world, 1);
+        restart_the_others(world);
+    }
+    grow_the_logs(world, 1);
+    for &node in OTHERS {
+        let checkpoints = world.machine(node).disk.checkpoints.values_mut();
+        checkpoints.for_each(|(applied, _)| applied.forget_unpinned_terms());
+    }
+    restart_the_others(world);
+}
+
+#[test]
+fn a_node_that_has_lost_nothing_rejoins_after_any_number_of_leaders() {
+    let mut world = World::founded_as_in_production();
+    world.run(300 * MS);
+    world.kill(&[3]);
+    let_the_others_outlive_their_terms(&mut world);
+    let [kept, behind] = [1, 3].map(|node| world.machine(node).disk.summary());
+    assert!(kept.covers(&behind));
+    world.start(&[3]);
+    world.run(2 * SECOND);
+    assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
+}
+
+#[test]
+fn a_node_with_lost_commits_is_named_after_any_number_of_leaders() {
+    let mut world = resume_without_the_last_commits();
+    let_the_others_outlive_their_terms(&mut world);
+    assert_a3_keeps_its_disk_and_is_named(&mut world);
+    assert!(world.node(1).overview().waiting_for[0].contains("LOST"));
+}
+
+#[test]
+fn a_healthy_node_rejoins_although_the_leaders_samples_are_corrupt() {
+    let mut world = World::founded_as_in_production();
+    world.run(300 * MS);
+    world.kill(&[3]);
+    grow_the_logs(&mut world, 1);
+    let last = world.machine(3).disk.summary().committed;
+    let (applied, _) = world.machine(1).disk.checkpoints.get_mut(&GroupId(0)).unwrap();
+    applied.corrupt_sample(last.index);
+    restart_the_others(&mut world);
+    world.start(&[3]);
+    world.run(2 * SECOND);
+    assert_eq!(world.node(2).overview().waiting_for, [""; 0]);
+}
+
 mod known_issues {
     use super::*;
 
@@ -1141,16 +1205,17 @@ mod known_issues {
         assert!(has_its_replicas, "a1 has adopted the lost moves");
     }
 
-    /// The peers' checkpoints keep only every fourth entry from that long ago, and the lost one is not among them.
+    /// a3 runs on another disk meanwhile, so nothing tells the peers which entries they will be asked about.
     #[test]
     #[should_panic(expected = "the status says []")]
-    fn a_node_with_few_lost_commits_is_named_although_the_reverted_nodes_have_long_gone_on() {
-        assert_a3_is_named_when_it_starts(&mut revert_the_others_and_go_far_beyond(1));
+    fn few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk() {
+        let mut world = revert_the_others_and_go_far_beyond_with(1, |it| grow_the_logs(it, 6));
+        assert_a3_is_named_when_it_starts(&mut world);
     }
 
-    /// Nothing shows that a3's log is of the others' history.
+    /// Nothing shows that a3's log is of the others' history once they have no pin for it, as after it has run on another disk.
     #[test]
-    #[should_panic(expected = "a3 to be examined")]
+    #[should_panic(expected = "too old to compare")]
     fn a_node_that_has_lost_nothing_rejoins_although_the_others_have_forgotten_its_term() {
         let mut world = World::founded_as_in_production();
         world.run(300 * MS);
@@ -1159,22 +1224,5 @@ mod known_issues {
         world.start(&[3]);
         world.run(2 * SECOND);
         assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
-    }
-
-    /// The samples have no check value in memory, so a checkpoint stores what they have become.
-    #[test]
-    #[should_panic(expected = "choose between two histories")]
-    fn a_healthy_node_rejoins_although_the_leaders_samples_are_corrupt() {
-        let mut world = World::founded_as_in_production();
-        world.run(300 * MS);
-        world.kill(&[3]);
-        grow_the_logs(&mut world, 1);
-        let last = world.machine(3).disk.summary().committed;
-        let (applied, _) = world.machine(1).disk.checkpoints.get_mut(&GroupId(0)).unwrap();
-        applied.corrupt_sample(last.index);
-        restart_the_others(&mut world);
-        world.start(&[3]);
-        world.run(2 * SECOND);
-        assert_eq!(world.node(2).overview().waiting_for, [""; 0]);
     }
 }
