@@ -1,7 +1,7 @@
 # membership-8: A witness that is cloned with its memory can give the other site the grant
 
 **Status:** Partly fixed. The copy is noticed if news of a later answer reaches it, or, since [decision 147](../decisions/147-a-process-that-has-lost-time-begins-again.md), if it has lost over a second.
-The arguments below that nothing more can be done hold only for a copy that sees no lost time.
+The arguments below that nothing more can be done hold only for a copy that sees no lost time, and [whose hypervisor does not tell it](../decisions/407-ask-the-hypervisor-about-clones.md).
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 

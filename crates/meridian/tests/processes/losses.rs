@@ -2,6 +2,7 @@
 //! that `meridian recover` demands, and its list of doubtful transfers.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -158,6 +159,43 @@ fn a_lone_site_replaces_its_witness_only_once_the_other_site_is_named_as_stopped
         report.to_string().contains("--stopped b1,b2,b3")
     });
     dir.succeed(&format!("{replace} --stopped b1,b2,b3 --cluster lab.json"));
+}
+
+/// A file stands in for the hypervisor's device. Its other fields change all the time.
+#[test]
+fn a_node_and_the_witness_stop_once_the_hypervisor_calls_their_machine_a_copy() {
+    let dir = start_lab(2);
+    let path = dir.path().join("vmclock");
+    let device = fs::File::create(&path).unwrap();
+    let set = |offset, bytes: &[u8]| device.write_all_at(bytes, offset).unwrap();
+    set(0, &[&b"VCLK"[..], &[0; 108]].concat());
+    set(25, &[1]);
+    for (round, node) in [(1, "a2"), (2, "witness")] {
+        let is_up = || {
+            let status = ask(&dir, "status");
+            status["nodes"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .any(|it| it["name"] == node && it["up"] == true)
+        };
+        let has_stopped = || {
+            let log = fs::read_to_string(dir.path().join(format!("logs/{node}.log"))).unwrap();
+            log.contains("the hypervisor says that this machine has been cloned")
+        };
+        lab(&dir, &[&format!("kill {node}")]);
+        until(|| !is_up());
+        let mut start = dir.command(&format!("lab start {node} --dir ."));
+        assert!(start.env("MERIDIAN_VMCLOCK", &path).output().unwrap().status.success());
+        until(is_up);
+        set(96, &[round]);
+        assert!(!was_settled(&dir, round.into()) && !has_stopped());
+
+        set(104, &[round]);
+        until(|| has_stopped() && !is_up());
+        until(|| dir.spawn(&format!("lab start {node} --dir .")).finish().0 == Some(0) && is_up());
+        rejoin(&dir, &[]);
+    }
 }
 
 /// Replaces a node's log with these entries and one more, which has the hash `branch`.

@@ -1,0 +1,72 @@
+//! Asks the hypervisor whether this machine has been cloned or reverted with its memory.
+//!
+//! A copy that loses no time sees nothing else that a sound process would not. Linux's VMClock device has a
+//! counter that the hypervisor changes before the copy runs. The event loop reads it after its inputs and before
+//! its outputs, so no peer gets an answer to anything that only the copy has heard.
+//!
+//! See "A process that has lost time" in docs/design/replication.md.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, anyhow};
+
+use crate::StartAgain;
+
+const DEVICE: &str = "/dev/vmclock0";
+/// The layout of `struct vmclock_abi`, in Linux's `vmclock-abi.h`.
+const MAGIC: &[u8] = b"VCLK";
+const FLAGS_AT: u64 = 24;
+const HAS_COUNTER: u64 = 1 << 8;
+const COUNTER_AT: u64 = 104;
+
+pub(crate) struct VmGeneration {
+    device: File,
+    at_start: u64,
+}
+
+impl VmGeneration {
+    /// Returns `None` if the machine has no such counter.
+    pub fn find() -> Option<Self> {
+        let path = std::env::var_os("MERIDIAN_VMCLOCK").map_or(DEVICE.into(), PathBuf::from);
+        Self::open(&path).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                let path = path.display();
+                tracing::warn!(
+                    "cannot read {path}, so a live clone of this machine may go unnoticed: {error}"
+                );
+            }
+            None
+        })
+    }
+
+    fn open(path: &Path) -> io::Result<Option<Self>> {
+        let device = File::open(path)?;
+        if !read(&device, 0)?.to_le_bytes().starts_with(MAGIC)
+            || read(&device, FLAGS_AT)? & HAS_COUNTER == 0
+        {
+            return Ok(None);
+        }
+        tracing::info!("watching the hypervisor's generation counter in {}", path.display());
+        Ok(Some(Self { at_start: read(&device, COUNTER_AT)?, device }))
+    }
+
+    /// Fails if this process may be a copy. The next start makes a new claim, and goes through restart recovery.
+    pub fn check(&self) -> Result<()> {
+        let why = match read(&self.device, COUNTER_AT) {
+            Ok(counter) if counter == self.at_start => return Ok(()),
+            Ok(_) => {
+                "says that this machine has been cloned, or has gone back to a snapshot".into()
+            }
+            Err(error) => format!("no longer says whether this machine is a copy: {error}"),
+        };
+        Err(anyhow!(StartAgain).context(format!("stopping, as the hypervisor {why}")))
+    }
+}
+
+fn read(device: &File, offset: u64) -> io::Result<u64> {
+    let mut bytes = [0; 8];
+    device.read_exact_at(&mut bytes, offset).map(|()| u64::from_le_bytes(bytes))
+}
