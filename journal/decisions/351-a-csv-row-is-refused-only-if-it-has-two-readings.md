@@ -23,4 +23,5 @@ So a file is taken if it ends in a quoted cell, an ignored column, a UUID or `0`
 a limit that is too low spends nothing, and can be changed. A complete file of payments that ends in an unquoted amount is refused, with the command that mends it.
 
 ## What remains
-`25,5` still pays 25 if its row also leaves out an optional cell, and a test of that is expected to fail. The guide allows a one-digit code after an amount, and such files are the likelier ones.
+At first a cell of one digit was not taken for decimals, because such codes are likelier than `25,5`. That paid wrong amounts, and is [clients-460](../bugs/clients-460-an-amount-with-one-decimal.md).
+A cell of four digits or more still counts as a reference.

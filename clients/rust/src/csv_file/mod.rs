@@ -208,11 +208,11 @@ impl<const N: usize> CsvFile<N> {
         let shifted = |at, sum, left_out| {
             (at != left_out).then(|| at + usize::from(sum < at && at < left_out))
         };
-        for &Column { name, at: sum, .. } in self.columns.iter().filter(is_sum) {
+        for &Column { name, at: sum, .. } in self.columns.iter().rev().filter(is_sum) {
             if self.records.delimiter == b','
                 && let Some(left_out) = (sum + 1..self.header.len()).find(is_optional)
                 && let (Some(start), Some(end)) = (unquoted(sum), unquoted(sum + 1))
-                && may_continue(&start, &end)
+                && may_continue_a_sum(&end)
                 && parse(self.cells(|at| shifted(at, sum, left_out))).is_ok()
             {
                 return Err(self.bad(format!(
@@ -279,12 +279,12 @@ impl Header {
     }
 }
 
-/// Whether `next` could be the thousands or the decimals of `number`.
-fn may_continue(number: &str, next: &str) -> bool {
+/// Whether `next` could be the thousands of a sum, or its decimals, of which no currency in use has over
+/// three. A lone 0 would not change the sum.
+fn may_continue_a_sum(next: &str) -> bool {
     let digits = next.split_once('.').map_or(next, |(whole, _)| whole);
     digits.bytes().all(|it| it.is_ascii_digit())
-        && (next.len() == 2 && digits.len() == 2
-            || digits.len() == 3 && number.trim_start_matches('-').len() <= 3)
+        && (digits.len() == 3 || digits == next && matches!(next.len(), 1 | 2) && next != "0")
 }
 
 /// Whether a cell of the header names this column, as `Opening Balance` names `opening_balance`.

@@ -29,6 +29,8 @@ fn read(text: &str) -> Result<Vec<(u64, u64, String)>, String> {
 fn a_row_that_could_be_read_in_two_ways_is_refused() {
     for (text, line, cause) in [
         ("id,credit,amount,reference\n@,34,2,500\n", 2, "one number, 2,500"),
+        ("id,credit,amount,reference\n@,34,25,5\n", 2, "one number, 25,5"),
+        ("id,credit,amount,reference\n@,34,1250,125\n", 2, "one number, 1250,125"),
         ("id,credit,amount,reference\n@,34,25,50,\n", 2, "one number, 25,50"),
         ("id,credit,amount,reference\n\n@,34,1,250.00\n", 3, "one number, 1,250.00"),
         ("id,amount,credit,reference\n@,25,90,34\n", 2, "one number, 25,90"),
@@ -58,6 +60,8 @@ fn a_row_that_can_be_read_in_only_one_way_is_taken() {
     for (text, reference) in [
         ("id,credit,amount,reference\n@,34,25,\"50\"\n", "50"),
         ("id,credit,amount,reference\n@,34,\"25\",50\n", "50"),
+        ("id,credit,amount,reference\n@,34,25,0\n", "0"),
+        ("id,credit,amount,reference\n@,34,25,2024\n", "2024"),
         ("id;credit;amount;reference\n@;34;25;50\n", "50"),
         ("id,amount,credit,reference\n@,25,34,INV 1\n", "INV 1"),
         ("id,amount,credit,reference\n@,25,34,\n", ""),
@@ -83,15 +87,5 @@ fn a_quoted_reference_is_kept_exactly() {
     ] {
         let text = format!("id,credit,amount,reference\n@,\" 34\",25,{cell}\n");
         assert_eq!(read(&text), Ok(vec![(34, 25, reference.into())]), "{cell}");
-    }
-}
-
-mod known_issues {
-    /// Refusing it would also refuse every sound file that has a one-digit code after its amounts.
-    #[test]
-    #[should_panic(expected = "25,5 was read as 25")]
-    fn an_amount_with_one_decimal_beside_a_cell_that_is_left_out_is_refused() {
-        let rows = super::read("id,credit,amount,reference\n@,34,25,5\n");
-        assert!(rows.is_err(), "25,5 was read as 25");
     }
 }
