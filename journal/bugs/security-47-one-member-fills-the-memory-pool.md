@@ -11,7 +11,7 @@ Member 7 sent 8 MB of ignored frames on ten connections at once, each with 1,000
 The estimate from the fix of [security-3](security-3-one-member-exhausts-memory.md) can rise by 250 MiB in one step on each connection. All of it went into the shared pool before any of them was closed, and a pool over 1 GiB refuses everyone.
 
 ## Fix
-One member counts in the pool for at most its ceiling and its grace, 320 MiB. Beyond that, each of its connections that takes more is closed, as before. Four members together can still fill the pool, as [the limits](../../docs/security.md#fixed-limits-at-each-node) say.
+One member counts in the pool for at most its ceiling and its grace, 320 MiB. Beyond that, each of its connections that takes more is closed, as before. Four members together could still fill the pool, which is [security-461](security-461-four-members-fill-the-memory-pool.md).
 
 ## Tests
 `a_member_whose_connections_all_overdraw_at_once_gets_no_other_refused` failed without the fix. The testing model's script no longer shows the bug. An existing test used one member with 600 MiB to stand for the others, and now uses two with 300 MiB each.

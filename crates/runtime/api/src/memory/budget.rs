@@ -4,8 +4,9 @@
 //! equal shares. A member may hold as much as the pool has free, between a floor and a ceiling. The
 //! ceiling is low enough that one member at its limit leaves nearly a whole budget to any other.
 //!
-//! Invariant: no member's connections may grow once all members together hold `TOTAL_BYTES_MAX`,
-//! however many members there are. Only the replies to the calls that are already in the node can
+//! Invariant: once all members together hold `TOTAL_BYTES_MAX`, a member's connections may grow only
+//! within its floor, and only until the floors fill the reserve. So it takes 128 members to get a modest
+//! one refused. Only the replies to the calls that are already in the node can
 //! come on top, and admission control bounds those. What one member holds beyond its ceiling and its
 //! grace is not counted, since each connection that takes more is then closed.
 
@@ -17,13 +18,21 @@ const POOL_BYTES: usize = 768 << 20;
 const CEILING_BYTES: usize = 256 << 20;
 /// When the pool is empty, a member may still hold this much, out of a reserve.
 const FLOOR_BYTES: usize = 1 << 20;
-const TOTAL_BYTES_MAX: usize = POOL_BYTES + (256 << 20);
+const RESERVE_BYTES: usize = 256 << 20;
+const TOTAL_BYTES_MAX: usize = POOL_BYTES + RESERVE_BYTES;
 /// The most that a member may hold beyond its budget. Refusals need memory too, and so do the replies
 /// to calls that were admitted earlier.
 const GRACE_BYTES_MAX: usize = 64 << 20;
 
+pub(crate) type Pool = Arc<Totals>;
+
 /// What all members hold.
-pub(crate) type Pool = Arc<AtomicUsize>;
+#[derive(Debug, Default)]
+pub(crate) struct Totals {
+    all: AtomicUsize,
+    /// The part that is within each member's floor and the grace of that.
+    reserved: AtomicUsize,
+}
 
 /// What one member holds, over all its connections.
 #[derive(Debug)]
@@ -48,18 +57,24 @@ impl Budget {
 
     pub(super) fn take(&self, bytes: usize) {
         let before = self.held.fetch_add(bytes, Relaxed);
-        self.pool.fetch_add(pooled(before + bytes) - pooled(before), Relaxed);
+        self.pool.all.fetch_add(pooled(before + bytes) - pooled(before), Relaxed);
+        self.pool.reserved.fetch_add(reserved(before + bytes) - reserved(before), Relaxed);
     }
 
     pub(super) fn give_back(&self, bytes: usize) {
         let before = self.held.fetch_sub(bytes, Relaxed);
-        self.pool.fetch_sub(pooled(before) - pooled(before - bytes), Relaxed);
+        self.pool.all.fetch_sub(pooled(before) - pooled(before - bytes), Relaxed);
+        self.pool.reserved.fetch_sub(reserved(before) - reserved(before - bytes), Relaxed);
     }
 
     pub(super) fn standing(&self) -> Standing {
-        let (held, total) = (self.held.load(Relaxed), self.pool.load(Relaxed));
+        let (held, total) = (self.held.load(Relaxed), self.pool.all.load(Relaxed));
         let budget = POOL_BYTES.saturating_sub(total).clamp(FLOOR_BYTES, CEILING_BYTES);
-        if total > TOTAL_BYTES_MAX || held > budget + budget.min(GRACE_BYTES_MAX) {
+        let is_in_reserve =
+            || held <= FLOOR_BYTES && self.pool.reserved.load(Relaxed) <= RESERVE_BYTES;
+        if total > TOTAL_BYTES_MAX && !is_in_reserve()
+            || held > budget + budget.min(GRACE_BYTES_MAX)
+        {
             Standing::FarOver
         } else if held > budget {
             Standing::Over
@@ -73,6 +88,10 @@ impl Budget {
 /// of its connections at once, before any of them is closed. That must not fill the pool.
 fn pooled(held: usize) -> usize {
     held.min(CEILING_BYTES + GRACE_BYTES_MAX)
+}
+
+fn reserved(held: usize) -> usize {
+    held.min(2 * FLOOR_BYTES)
 }
 
 #[cfg(test)]
@@ -105,7 +124,16 @@ mod tests {
         (0..10).for_each(|_| greedy.take(250 << 20));
         assert_eq!([greedy.standing(), modest.standing()], [Standing::FarOver, Standing::Within]);
         (0..25).for_each(|_| greedy.give_back(100 << 20));
-        assert_eq!(pool.load(Relaxed), 100 << 20);
+        assert_eq!(pool.all.load(Relaxed), 100 << 20);
+    }
+
+    #[test]
+    fn many_members_that_overdraw_at_once_get_no_modest_one_refused() {
+        let pool = Pool::default();
+        let modest = Budget::new(pool.clone());
+        modest.take(FLOOR_BYTES);
+        (0..100).for_each(|_| Budget::new(pool.clone()).take(500 << 20));
+        assert_eq!(modest.standing(), Standing::Within);
     }
 
     #[test]
@@ -119,6 +147,6 @@ mod tests {
     fn the_budgets_of_any_number_of_members_fit_in_a_gibibyte() {
         let pool = Pool::default();
         (0..u16::MAX).for_each(|_| _ = grow_until(&pool, Standing::FarOver));
-        assert!(pool.load(Relaxed) <= (1 << 30) + STEP);
+        assert!(pool.all.load(Relaxed) <= (1 << 30) + STEP);
     }
 }
