@@ -31,3 +31,8 @@ That is the gap between the check and the request which [membership-37](membersh
 
 Another testing model wrote the second test. A cut-off node that has heard of the first replacement, but not of the later one, answers the repetition itself, and the command then reports success.
 It keeps to this host's own record of the first replacement, and so issues no certificate, and by reading revokes only what it had revoked before.
+
+## What those reviews left
+Both are fixed ([decision 415](../decisions/415-a-machines-arrival-marks-its-range.md)). A host that takes another's machine for its own revokes nothing new, and says that the machine was already replaced.
+Before it reports success, the command asks nodes that are in touch which machine has the name.
+`a_repeated_replacement_does_not_succeed_on_the_word_of_a_node_that_is_cut_off` failed without that.

@@ -1,6 +1,6 @@
 # membership-37: Two admin hosts that replace one machine at once both succeed, and one revokes the other's certificate
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** The author of the fix of [membership-34](membership-34-a-stale-mark-of-a-replacement.md), by reading. A testing model then showed it on real processes. That fix did not bring it.
 
@@ -13,17 +13,10 @@ Each command checks that the machine has not been replaced yet, and only then as
 and answers both alike. Each host then issues a certificate, and revokes all earlier ones of that name.
 
 ## Fix
-None was tried. A check before each retry would only narrow the gap. To close it, the topology would have to record who asked for a replacement, which changes a stored format and the API.
-
-The check also passes if only a node that is out of date answers it, as the review of [membership-35](membership-35-a-repeated-replacement-revokes-a-later-one.md) found.
-
-Replace a machine at one admin host at a time. After it has happened, install the bundle of the host that issued its certificate last.
+Both hosts revoke the same range, and issue their certificates after it, so either bundle works ([decision 415](../decisions/415-a-machines-arrival-marks-its-range.md)).
 
 ## Tests
-`of_two_admin_hosts_that_replace_a_machine_at_once_neither_revokes_the_others_certificate` is expected to fail. It holds one command between its check and its request.
+`of_two_admin_hosts_that_replace_a_machine_at_once_neither_revokes_the_others_certificate` failed without the fix, on real processes. It holds one command between its check and its request.
 
 ## Cost
-None.
-
-## Review
-There is no fix to review.
+The machine has two valid keys until its next rotation, one of them only on an admin host.

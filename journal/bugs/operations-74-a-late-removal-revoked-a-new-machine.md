@@ -27,3 +27,7 @@ A testing model who did not write the fix read it, and suspended the removal at 
 the new one was not, and a1 rejoined after a restart. A removal with a file from before was refused. With no new machine, the old certificate was revoked as before. The test fails without the fix. No existing test was changed.
 
 By reading, the moment that remains begins with the command's last status, if the new machine is added at another host. `meridian machines add` can do a similar harm, which is [operations-80](operations-80-add-at-a-second-host-revokes-the-new-machine.md).
+
+## The moment that remained
+It is closed ([decision 415](../decisions/415-a-machines-arrival-marks-its-range.md)). The removal chooses its range before its last status, and a machine that is added later begins the next generation.
+`a_removal_that_is_suspended_just_before_it_revokes_spares_a_new_machine_of_the_same_name` failed without that.

@@ -1,6 +1,6 @@
 # operations-80: `machines add` for a name that was used before, run again at another admin host, revokes the new machine's certificate
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** A testing model who reviewed the fixes of [operations-74](operations-74-a-late-removal-revoked-a-new-machine.md) and [membership-34](membership-34-a-stale-mark-of-a-replacement.md), on real processes. Neither brought it.
 
@@ -12,15 +12,10 @@ It exited with 0, and a1 could not rejoin, in 2 of 2 runs. With a name that had 
 The second host cannot tell this from a run of its own that was interrupted. It issues a certificate, and because it knows of an earlier one under that name, it revokes the whole range before it.
 
 ## Fix
-None was tried. A mark like that of [membership-33](membership-33-replace-at-a-second-host-revokes-the-new-machine.md) would narrow the bug, and would leave the gap of membership-34. Without the range, an interrupted run could leave an old certificate valid.
-
-Repeat `machines add` only at the host that first ran it. After it has happened, install the bundle of the host that ran the command last, as its output says.
+The second host finds the range that the first has revoked for this machine, and revokes nothing beyond it ([decision 415](../decisions/415-a-machines-arrival-marks-its-range.md)).
 
 ## Tests
-`a_used_name_that_is_added_again_at_another_admin_host_keeps_its_certificate` is expected to fail.
+`a_used_name_that_is_added_again_at_another_admin_host_keeps_its_certificate` failed without the fix, on real processes.
 
 ## Cost
-None.
-
-## Review
-There is no fix to review.
+Every addition now revokes a range, which makes one entry in the audit log.

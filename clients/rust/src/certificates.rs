@@ -52,7 +52,12 @@ impl CertificateSurvey {
     }
 
     pub fn knows_every_revocation(&self) -> bool {
-        self.believed().any(|(_, seen)| seen.in_touch)
+        self.in_touch().next().is_some()
+    }
+
+    /// The names of the data nodes that are in touch with a leader.
+    pub fn in_touch(&self) -> impl Iterator<Item = &str> {
+        self.believed().filter(|(_, seen)| seen.in_touch).map(|(name, _)| name)
     }
 
     /// The revocations by name that a new certificate must come after.

@@ -467,6 +467,39 @@ fn a_removal_that_ends_late_spares_a_new_machine_of_the_same_name() {
     assert_eq!(exit, Some(0), "{report}");
 }
 
+/// The removal has chosen its range, and is suspended before it sends it. The name is then added at a host
+/// that knows nothing of the old machine.
+#[test]
+fn a_removal_that_is_suspended_just_before_it_revokes_spares_a_new_machine_of_the_same_name() {
+    let dir = TestDir::with_lab();
+    let range = dir.cluster().generations([]).unwrap().all_of(&config::Identity::Node("a4".into()));
+    dir.succeed("lab add a4 --dir .");
+    let new = Certificate::load(&dir.cluster().node("a4").unwrap().cert).unwrap().serial;
+    assert!(!range.covers(new), "the new machine is locked out");
+    dir.succeed("lab up --dir .");
+}
+
+/// Only a3 takes the first connection, and it has heard of the first replacement and not of the second.
+#[test]
+fn a_repeated_replacement_does_not_succeed_on_the_word_of_a_node_that_is_cut_off() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab replace b2 --dir .");
+    dir.succeed("lab up --dir .");
+    let mut old = Cluster { file: dir.path().join("old.json"), ..dir.cluster() };
+    let at = old.node("b2").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
+    let replace = format!("machines replace b2 --at {at} --timeout 0");
+    dir.succeed("lab cut a3:all --dir .");
+    dir.succeed("lab wipe b2 --dir .");
+    let (_, report) = dir.spawn(&format!("{replace} --again --cluster lab.json")).finish();
+    assert!(report["revocation"].is_object(), "{report}");
+    for node in old.nodes.iter_mut().filter(|it| ["a1", "a2", "b1", "b3"].contains(&&*it.name)) {
+        node.api = relay_after(1, &node.api);
+    }
+    old.save().unwrap();
+    let (exit, report) = dir.spawn(&format!("{replace} --cluster old.json")).finish();
+    assert!(exit == Some(1) && report.to_string().contains("has been replaced since"), "{report}");
+}
+
 /// Replaces b2 as if at another admin host, which leaves no trace in this one's `issued/`. While the new
 /// machine is down, it runs the command here with the earlier cluster file.
 fn replace_elsewhere_and_again_here(dir: &TestDir) {
@@ -576,8 +609,7 @@ fn a_finished_replacement_that_is_run_again_is_not_misled_by_a_node_that_is_cut_
 
     for (port, name) in (1..).zip(["a1", "a2", "b1", "b3"]) {
         let api = &mut old.nodes.iter_mut().find(|it| it.name == name).unwrap().api;
-        *api =
-            if name == "a1" { relay_all_but_the_first(api) } else { format!("127.0.0.1:{port}") };
+        *api = if name == "a1" { relay_after(1, api) } else { format!("127.0.0.1:{port}") };
     }
     old.save().unwrap();
     let (exit, report) = dir.spawn(&format!("{replace} --cluster old.json")).finish();
@@ -587,12 +619,12 @@ fn a_finished_replacement_that_is_run_again_is_not_misled_by_a_node_that_is_cut_
     assert!(!policy.is_revoked(installed), "the new machine is locked out");
 }
 
-/// Returns an address that closes its first connection, and passes the later ones on to `target`.
-fn relay_all_but_the_first(target: &str) -> String {
+/// Returns an address that closes its first connections, and passes the later ones on to `target`.
+pub fn relay_after(closed: usize, target: &str) -> String {
     let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), target.to_owned());
     let address = listener.local_addr().unwrap().to_string();
     std::thread::spawn(move || {
-        for near in listener.incoming().flatten().skip(1) {
+        for near in listener.incoming().flatten().skip(closed) {
             let Ok(far) = TcpStream::connect(&target) else { continue };
             let back = (far.try_clone().unwrap(), near.try_clone().unwrap());
             for (mut from, mut to) in [(near, far), back] {
@@ -632,81 +664,75 @@ fn a_machine_is_replaced_at_an_admin_host_that_has_missed_its_revocations() {
     dir.succeed("lab up --dir .");
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_used_name_that_is_added_again_at_another_admin_host_keeps_its_certificate() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab add a4 --dir .");
+    dir.succeed("lab remove a1 --dir .");
+    let old = dir.cluster();
+    dir.succeed("lab add a1 --dir .");
+    let installed = kill_the_machine_of_another_host(&dir, "a1");
+    let at = dir.cluster().node("a1").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
+    assert_spares(&dir, old, &format!("machines add a1 --site a --at {at}"), installed);
+}
 
-    #[test]
-    #[should_panic(expected = "the new machine is locked out")]
-    fn a_used_name_that_is_added_again_at_another_admin_host_keeps_its_certificate() {
-        let dir = TestDir::with_lab();
-        dir.succeed("lab add a4 --dir .");
-        dir.succeed("lab remove a1 --dir .");
-        let old = dir.cluster();
-        dir.succeed("lab add a1 --dir .");
-        let installed = kill_the_machine_of_another_host(&dir, "a1");
-        let at = dir.cluster().node("a1").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
-        assert_spares(&dir, old, &format!("machines add a1 --site a --at {at}"), installed);
-    }
+/// The slow command reads the authority's certificate from a pipe, which holds it up once it has
+/// asked for the status. A listener in b2's place shows when that is.
+#[test]
+fn of_two_admin_hosts_that_replace_a_machine_at_once_neither_revokes_the_others_certificate() {
+    let dir = TestDir::with_lab();
+    let all_see = |holds: &dyn Fn(&Value) -> bool| {
+        dir.cluster().data_nodes().filter(|it| it.name != "b2").all(|node| {
+            let (cluster, request) = (dir.cluster(), "GET /v1/status");
+            let view = https(&cluster, Caller::Operator, &node.name, request, &Value::Null);
+            let nodes = view.unwrap().1["nodes"].as_array().unwrap().clone();
+            nodes.iter().any(|it| it["name"] == "b2" && holds(it))
+        })
+    };
+    dir.succeed("lab kill b2 --dir .");
+    until(|| all_see(&|b2| b2["up"] == false));
+    let at = dir.cluster().node("b2").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
+    let replace = format!("machines replace b2 --at {at}");
 
-    /// The slow command reads the authority's certificate from a pipe, which holds it up once it has
-    /// asked for the status. A listener in b2's place shows when that is.
-    #[test]
-    #[should_panic(expected = "the new machine is locked out")]
-    fn of_two_admin_hosts_that_replace_a_machine_at_once_neither_revokes_the_others_certificate() {
-        let dir = TestDir::with_lab();
-        let all_see = |holds: &dyn Fn(&Value) -> bool| {
-            dir.cluster().data_nodes().filter(|it| it.name != "b2").all(|node| {
-                let (cluster, request) = (dir.cluster(), "GET /v1/status");
-                let view = https(&cluster, Caller::Operator, &node.name, request, &Value::Null);
-                let nodes = view.unwrap().1["nodes"].as_array().unwrap().clone();
-                nodes.iter().any(|it| it["name"] == "b2" && holds(it))
-            })
-        };
-        dir.succeed("lab kill b2 --dir .");
-        until(|| all_see(&|b2| b2["up"] == false));
-        let at = dir.cluster().node("b2").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
-        let replace = format!("machines replace b2 --at {at}");
-
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        listener.set_nonblocking(true).unwrap();
-        let [file, ca, next] = ["old.json", "pipe", "next"].map(|it| dir.path().join(it));
-        let mut old = Cluster { file, ca: ca.clone(), ..dir.cluster() };
-        let b2 = old.nodes.iter_mut().find(|it| it.name == "b2").unwrap();
-        b2.api = listener.local_addr().unwrap().to_string();
-        old.save().unwrap();
-        let authority = fs::read(dir.cluster().ca).unwrap();
-        let renew_the_pipe = || {
-            assert!(Command::new("mkfifo").arg(&next).status().unwrap().success());
-            fs::rename(&next, &ca).unwrap();
-        };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let [file, ca, next] = ["old.json", "pipe", "next"].map(|it| dir.path().join(it));
+    let mut old = Cluster { file, ca: ca.clone(), ..dir.cluster() };
+    let b2 = old.nodes.iter_mut().find(|it| it.name == "b2").unwrap();
+    b2.api = listener.local_addr().unwrap().to_string();
+    old.save().unwrap();
+    let authority = fs::read(dir.cluster().ca).unwrap();
+    let renew_the_pipe = || {
+        assert!(Command::new("mkfifo").arg(&next).status().unwrap().success());
+        fs::rename(&next, &ca).unwrap();
+    };
+    renew_the_pipe();
+    let slow = dir.spawn(&format!("{replace} --cluster old.json"));
+    let mut pipe = loop {
+        let mut pipe = fs::File::options().write(true).open(&ca).unwrap();
+        if listener.accept().is_ok() {
+            break pipe;
+        }
         renew_the_pipe();
-        let slow = dir.spawn(&format!("{replace} --cluster old.json"));
-        let mut pipe = loop {
-            let mut pipe = fs::File::options().write(true).open(&ca).unwrap();
-            if listener.accept().is_ok() {
-                break pipe;
-            }
-            renew_the_pipe();
-            pipe.write_all(&authority).unwrap();
-        };
-        drop(listener);
-
-        until(|| dir.spawn(&format!("{replace} --cluster lab.json")).finish().0 == Some(0));
-        let new = dir.cluster().node("b2").unwrap().clone();
-        let installed = Certificate::load(&new.cert).unwrap().serial;
-        fs::remove_file(old.issued_file(installed)).unwrap();
-        fs::remove_file(dir.cluster().arrival_file("b2").unwrap()).unwrap();
-        until(|| all_see(&|b2| b2["since"] == new.since));
-
-        fs::write(&next, &authority).and_then(|()| fs::rename(&next, &ca)).unwrap();
         pipe.write_all(&authority).unwrap();
-        drop(pipe);
-        let (exit, report) = slow.finish();
-        assert!(matches!(exit, Some(0 | 1)), "{report}");
-        let answer = https(&dir.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null);
-        let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
-        assert!(!policy.is_revoked(installed), "the new machine is locked out");
-    }
+    };
+    drop(listener);
+
+    until(|| dir.spawn(&format!("{replace} --cluster lab.json")).finish().0 == Some(0));
+    let new = dir.cluster().node("b2").unwrap().clone();
+    let installed = Certificate::load(&new.cert).unwrap().serial;
+    fs::remove_file(old.issued_file(installed)).unwrap();
+    fs::remove_file(dir.cluster().arrival_file("b2").unwrap()).unwrap();
+    until(|| all_see(&|b2| b2["since"] == new.since));
+
+    fs::write(&next, &authority).and_then(|()| fs::rename(&next, &ca)).unwrap();
+    pipe.write_all(&authority).unwrap();
+    drop(pipe);
+    let (exit, report) = slow.finish();
+    assert!(matches!(exit, Some(0 | 1)), "{report}");
+    let answer = https(&dir.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null);
+    let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
+    assert!(!policy.is_revoked(installed), "the new machine is locked out");
 }
 
 /// So many openings make a checkpoint due, and fill a run of the index.

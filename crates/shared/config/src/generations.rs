@@ -10,9 +10,10 @@
 //! one that escapes the next revocation. A restore or a recovery may lose revocations, so each ledger's
 //! generations begin above those of the ledgers before it.
 
+use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
-use crate::{Identity, Policy, Serial};
+use crate::{Certificate, Identity, Policy, Serial};
 
 pub(crate) const FIRST_GENERATION: u64 = 1 << 51;
 /// The generations for each millisecond in a ledger's ID. A successor's ID is greater by at least one.
@@ -23,6 +24,7 @@ const LEDGER_MS_MAX: u64 = (1 << 42) - 1;
 const GENERATION_MAX: u64 = FIRST_GENERATION + (LEDGER_MS_MAX + 1) * GENERATIONS_PER_MS;
 
 pub struct Generations {
+    ledger: Uuid,
     first: u64,
     known: Vec<Serial>,
 }
@@ -32,7 +34,11 @@ impl Generations {
     pub fn new(ledger: Uuid, known: impl IntoIterator<Item = Serial>) -> Self {
         let ledger_ms = LEDGER_MS_MAX.min((ledger.as_u128() >> 80) as u64);
         let first = FIRST_GENERATION + ledger_ms * GENERATIONS_PER_MS;
-        Self { first, known: known.into_iter().filter(|it| it.generation() > first).collect() }
+        Self {
+            ledger,
+            first,
+            known: known.into_iter().filter(|it| it.generation() > first).collect(),
+        }
     }
 
     /// The range of all the certificates that this holder has been given.
@@ -40,10 +46,34 @@ impl Generations {
         Serial::range(holder, self.of(holder) + 1)
     }
 
+    /// The range of the certificates of the machines that had this name before the one that joined in
+    /// the topology version `since`.
+    ///
+    /// Several admin hosts may each take that machine for their own, and issue it a certificate after this
+    /// range. So it bears the machine's mark, and whoever finds it does not end a further generation.
+    pub fn before_machine(&self, holder: &Identity, since: u64) -> Serial {
+        let digest = Sha256::digest(format!("{} {since}", self.ledger));
+        let mark = u64::from_be_bytes(*digest.first_chunk().expect("it has 32 bytes"));
+        let is_made = |it: &Serial| it.is_range() && it.is_of(holder) && it.marked(mark) == *it;
+        let made = self.known.iter().copied().filter(is_made).max();
+        made.unwrap_or_else(|| self.all_of(holder).marked(mark))
+    }
+
     /// The range that ends a rotation. `kept` may have been issued with an earlier ledger's file, and so
     /// have an earlier generation than a certificate that it replaces.
     pub fn all_but(&self, kept: Serial) -> Serial {
         kept.sparing_range(self.first.max(kept.generation()) + 1)
+    }
+
+    /// Whether this certificate was issued for a later ledger, since none of the holder's known revocations
+    /// leads to its generation. A recovery's witness and its replacements stay within the margin.
+    pub fn is_of_later_ledger(&self, certificate: &Certificate) -> bool {
+        let Certificate { identity, serial, .. } = certificate;
+        serial.is_of(identity) && serial.generation() > self.of(identity) + 2 * GENERATIONS_PER_MS
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = Serial> {
+        self.known.iter().copied().filter(|it| it.is_range())
     }
 
     pub(crate) fn of(&self, holder: &Identity) -> u64 {

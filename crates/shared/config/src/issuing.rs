@@ -13,11 +13,11 @@ use ledger::{MemberId, OperatorName};
 use serde::{Deserialize, Serialize};
 use service::Roles;
 
-use crate::authority::{Authority, Issued};
+use crate::authority::{Authority, FIRST_NODE_TO_EXPIRE_DAYS, Issued};
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace, replace_unsynced};
 use crate::node::check_layout;
-use crate::{Certificate, Cluster, Credentials, Error, Identity, NodePlan, Serial, Site};
+use crate::{Cluster, Credentials, Error, Identity, NodePlan, Serial, Site};
 
 /// The record, in `issued/`, that a new machine has been given its first certificate. A command that
 /// is run again finds it, and so does not revoke a certificate that the machine may have installed.
@@ -25,7 +25,7 @@ use crate::{Certificate, Cluster, Credentials, Error, Identity, NodePlan, Serial
 pub struct Arrival {
     /// The `since` of the machine that it replaced, or `None` if it was added.
     pub replaced: Option<u64>,
-    /// The certificates that earlier machines had under its name.
+    /// The certificates that earlier machines had under its name, and their range.
     pub predecessors: Vec<Serial>,
 }
 
@@ -95,20 +95,12 @@ impl Cluster {
         check_layout(&next.nodes, next.partitions).and_then(|()| Authority::load(self).map(drop))
     }
 
-    /// Issues a new machine's first certificate, saves the cluster file, and records the arrival.
-    pub fn issue_to_new_machine(
-        &mut self,
-        name: &str,
-        replaced: Option<u64>,
-    ) -> Result<Arrival, Error> {
-        let holder = Identity::Node(name.to_owned());
-        let earlier = self.issued()?.into_iter().filter(|it| it.identity == holder);
-        let mut arrival = Arrival { replaced, predecessors: earlier.map(|it| it.serial).collect() };
-        self.issue(&BTreeSet::from([holder]), None)?;
+    /// Issues a new machine's first certificate, saves the cluster file, and records the arrival. The
+    /// certificate comes after the range among the arrival's predecessors.
+    pub fn issue_to_new_machine(&mut self, name: &str, arrival: Arrival) -> Result<Arrival, Error> {
+        self.record_ranges(arrival.predecessors.iter().copied())?;
+        self.issue(&BTreeSet::from([Identity::Node(name.to_owned())]), None)?;
         let node = self.node(name)?;
-        if replaced.is_some() || !arrival.predecessors.is_empty() {
-            arrival.predecessors.push(Certificate::load(&node.cert)?.serial.predecessors());
-        }
         // Once the record exists, the certificate is not issued again.
         for path in [&node.key, &node.cert].into_iter().flat_map(|it| it.ancestors().take(2)) {
             File::open(path).and_then(|it| it.sync_all()).of_file("sync", path)?;
@@ -192,6 +184,10 @@ impl Cluster {
         } else {
             Vec::new()
         };
+        // With three machines in a site, this one is a learner in the site that does not lead.
+        let spare = self.nodes.iter().rfind(|it| it.site == Site::B);
+        let expires_first = spare.is_some_and(|it| *to == Identity::Node(it.name.clone()));
+        let days = days.or(expires_first.then_some(FIRST_NODE_TO_EXPIRE_DAYS));
         let (serial, Issued { cert, key }) = authority.issue(to, hosts, days)?;
         let files = self.files_of(to)?;
         self.record_issued(serial, &cert)?;

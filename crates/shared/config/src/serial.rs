@@ -11,7 +11,7 @@
 //! | 3 | The kind of holder | The same, or every node |
 //! | 32 | The member's number, or a checksum of the holder's name | The same |
 //! | 52 | Its generation | The first generation that it does not revoke |
-//! | 40 | Random, and not zero | Those of the one certificate that it spares, or zero |
+//! | 40 | Random, and not zero | Those of the one certificate that it spares, a machine's mark, or zero |
 //!
 //! An earlier release put the Unix time in microseconds where the generation is. Every such time is less
 //! than every generation, so its ranges revoke the same certificates for ever, and no later one.
@@ -51,6 +51,11 @@ impl Serial {
     /// The range of this holder's certificates from before `generation`.
     pub(crate) fn range(holder: &Identity, generation: u64) -> Self {
         Self(RANGE | holder_bits(holder) | generation_bits(generation))
+    }
+
+    /// This range with a mark in the place of the certificate that it spares, by which it can be found again.
+    pub(crate) fn marked(self, mark: u64) -> Self {
+        Self(self.0 & !RANDOM | u128::from(mark) & RANDOM)
     }
 
     /// The range of the holder's other certificates, of this one's generation and of earlier ones.

@@ -231,6 +231,19 @@ fn a_nodes_certificate_lasts_a_year_and_a_members_five() {
     assert_eq!(days(&cluster.credentials(member()).unwrap().cert), 5 * 365);
 }
 
+#[test]
+fn one_nodes_certificate_expires_well_before_the_others_also_after_a_rotation() {
+    let (_directory, mut cluster) = create();
+    for _ in 0..2 {
+        let expiries = cluster.nodes.iter().map(|it| Certificate::load(&it.cert).unwrap().expires);
+        let mut expiries = Vec::from_iter(expiries);
+        expiries.sort();
+        assert!((expiries[1] - expiries[0]).whole_days() >= 7, "the nodes all stop at once");
+        let nodes = cluster.nodes.iter().map(|it| Identity::Node(it.name.clone())).collect();
+        cluster.issue(&nodes, None).unwrap();
+    }
+}
+
 /// The admin host that rotated the witness's certificate is lost, and no node can be asked.
 #[test]
 fn a_witness_for_a_recovery_is_not_revoked_by_rotations_that_its_admin_host_has_missed() {
@@ -340,5 +353,20 @@ fn keys_and_requests_work_as_people_save_them_or_the_error_names_the_cause() {
     {
         fs::write(&request, text).unwrap();
         assert!(sign_and_connect(&mut cluster).unwrap_err().contains(cause), "{cause}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The revocation is made at another admin host.
+    #[test]
+    #[should_panic(expected = "that witness's key still works")]
+    fn a_revocation_by_name_covers_the_witness_of_an_abandoned_recovery() {
+        let (_directory, mut cluster) = create();
+        let range = cluster.generations([]).unwrap().all_of(&Identity::Node("witness".into()));
+        cluster.replace_witness_offline(plans().pop().unwrap(), 1).unwrap();
+        let serial = Certificate::load(&cluster.node("witness").unwrap().cert).unwrap().serial;
+        assert!(range.covers(serial), "that witness's key still works");
     }
 }
