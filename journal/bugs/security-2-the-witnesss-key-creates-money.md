@@ -38,3 +38,8 @@ A change of the policy that is sent only to the witness is refused. A transfer's
 A second model read what was added beside this fix: claims, pings, term ends, `Grant::first` and the news of a successor. That found security-13, and a power
 that docs/security.md now lists: false term ends shorten a recovery. In 150 scenarios with extreme numbers in
 the witness's heartbeats and answers, no node stopped, and service returned. The reproduction's three attacks fail with the witness's key, and succeed with a data node's.
+
+## What remains, and why
+During a cut, each site sees just what it would if the other were dead, and must then serve on the witness's word. So no rule keeps a false witness from giving both the grant.
+A limit on the elections that it can force would also delay true failovers, and it could still interrupt service by silence once a site is down.
+A copy of the witness does what its thief could, so the expected failure `witness_is_cloned_with_its_memory_during_a_cut` shows this too.

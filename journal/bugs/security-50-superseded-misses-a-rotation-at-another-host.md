@@ -32,6 +32,7 @@ A testing model who did not write the fix read it, and ran the case that first s
 and revoked nothing. The second host's command then shut out both earlier keys, and the newest still settled a transfer. The commands that a rotation prints worked for a member, a signing request, an operator, a data node and the witness.
 One serial number given twice for two holders was refused. The testing model found no bug that the fix brought.
 
-The command says that a holder keeps the named certificate even if another host has already revoked it. It stays revoked.
+The command said that a holder keeps the named certificate even if another host had revoked it. It now checks that before it revokes, and again in the nodes' answers.
+`the_end_of_a_rotation_does_not_report_a_certificate_as_kept_that_another_host_has_revoked` failed without the second check.
 
 The changed tests, `attack` and `upkeep` pass and demand what they did before. No script or guide still gives the command without `--keep`.

@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use client::Endpoint;
 use config::{
-    Amendment, Certificate, Cluster, Identity, Node, REVOCATION_SPREADS_WITHIN, Serial, Site,
+    Amendment, Certificate, Cluster, Identity, Node, Policy, REVOCATION_SPREADS_WITHIN, Serial,
+    Site,
 };
 use serde_json::{Value, json};
 use service::{Call, Caller, Reply};
@@ -45,6 +46,8 @@ pub struct Outcome {
     pub json: Value,
     pub text: String,
     pub has_succeeded: bool,
+    /// What the data nodes had once they had saved the revocation.
+    pub policy: Policy,
 }
 
 pub fn revoke(
@@ -116,7 +119,8 @@ pub fn revoke(
         text += "If the key was stolen, see \"Revoking a node's key\" in docs/security.md before you \
             start a node that was stopped.";
     }
-    Ok(Outcome { json, text, has_succeeded: doubt.is_none() })
+    let policy = answers.merged(&cluster).unwrap_or_default();
+    Ok(Outcome { json, text, has_succeeded: doubt.is_none(), policy })
 }
 
 /// Returns the nodes whose keys these are, and whether one may be a member's or an operator's. `None`

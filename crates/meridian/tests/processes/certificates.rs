@@ -1,6 +1,7 @@
 //! Tests rotating and revoking certificates while the cluster runs, and that a revocation is
 //! permanent.
 
+use std::io::{Read, Write};
 use std::{fs, thread};
 
 use client::Endpoint;
@@ -8,7 +9,7 @@ use config::{Certificate, Cluster, Identity, Serial};
 use serde_json::{Value, json};
 use service::{Caller, CatchUp, NodeStatus, Status};
 
-use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, https_once, member, until};
+use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, connect, https, https_once, member, until};
 
 const NODES: [&str; 7] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
 
@@ -562,26 +563,24 @@ fn the_status_says_which_nodes_have_rejoined() {
     assert_eq!(count("rejoined"), 0);
 }
 
-mod known_issues {
-    use super::*;
-    use crate::fake::World;
-
-    /// The nodes are scripted, to hold the moment before either has told the other.
-    #[test]
-    #[should_panic(expected = "every data voter has been shut out")]
-    fn revocations_at_different_nodes_that_would_stop_the_ledger_between_them_need_force() {
-        let world = World::start();
-        world.nodes.iter().for_each(|node| node.see(healthy_status()));
-        let (cluster, operator) = (&world.cluster, Caller::Operator);
-        let serial = |name| Certificate::load(&cluster.node(name).unwrap().cert).unwrap().serial;
-        let revoke = |node, names: &[&'static str]| {
-            let serials: Vec<_> = names.iter().copied().map(serial).collect();
-            https(cluster, operator, node, "POST /v1/policy", &json!({ "revoke": serials }))
-                .unwrap()
-                .0
-        };
-        assert_eq!(revoke("a3", &["a1", "a2", "b1", "b2"]), 409);
-        let statuses = [revoke("a3", &["a1", "a2"]), revoke("b3", &["b1", "b2"])];
-        assert_ne!(statuses, [200, 200], "every data voter has been shut out");
-    }
+/// Each node has the whole request but its last byte, so that both begin at the same moment.
+#[test]
+fn revocations_at_different_nodes_that_would_stop_the_ledger_between_them_need_force() {
+    let dir = TestDir::with_lab();
+    let cluster = dir.cluster();
+    let serial = |name| Certificate::load(&cluster.node(name).unwrap().cert).unwrap().serial;
+    let mut requests = [("a3", ["b1", "b2"]), ("b3", ["a1", "a2"])].map(|(node, names)| {
+        let body = json!({ "revoke": names.map(serial) }).to_string();
+        let head = format!("host: {node}\r\ncontent-length: {}", body.len() + 1);
+        let mut stream = connect(&cluster, Caller::Operator, node).unwrap();
+        write!(stream, "POST /v1/policy HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+        stream
+    });
+    requests.iter_mut().for_each(|it| it.write_all(b" ").unwrap());
+    let are_taken = requests.map(|mut it| {
+        let mut status = [0; 12];
+        it.read_exact(&mut status).unwrap();
+        &status == b"HTTP/1.1 200"
+    });
+    assert_ne!(are_taken, [true; 2], "every data voter has been shut out");
 }

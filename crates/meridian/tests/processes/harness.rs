@@ -225,19 +225,29 @@ pub fn https_stream(
     more_headers: &str,
     body: &str,
 ) -> io::Result<impl Read + use<>> {
-    let address: SocketAddr = cluster.node(node).unwrap().api.parse().unwrap();
-    let mut config = (*cluster.api_client_tls(caller).unwrap()).clone();
-    config.alpn_protocols.clear();
+    let address = &cluster.node(node).unwrap().api;
     let headers = format!(
         "{more_headers}host: {address}\r\nconnection: close\r\ncontent-type: application/json"
     );
-    let tls = ClientConnection::new(config.into(), address.ip().into()).unwrap();
-    let mut stream = StreamOwned::new(tls, TcpStream::connect(address)?);
-    stream.sock.set_read_timeout(Some(TIMEOUT))?;
+    let mut stream = connect(cluster, caller, node)?;
     write!(
         stream,
         "{request} HTTP/1.1\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}",
         body.len()
     )?;
+    Ok(stream)
+}
+
+pub fn connect(
+    cluster: &Cluster,
+    caller: Caller,
+    node: &str,
+) -> io::Result<impl Read + Write + use<>> {
+    let address: SocketAddr = cluster.node(node).unwrap().api.parse().unwrap();
+    let mut config = (*cluster.api_client_tls(caller).unwrap()).clone();
+    config.alpn_protocols.clear();
+    let tls = ClientConnection::new(config.into(), address.ip().into()).unwrap();
+    let stream = StreamOwned::new(tls, TcpStream::connect(address)?);
+    stream.sock.set_read_timeout(Some(TIMEOUT))?;
     Ok(stream)
 }

@@ -147,6 +147,22 @@ fn a_node_that_starts_alone_does_not_trust_a_revoked_nodes_key() {
     crate::certificates::assert_revokes_one_certificate_of("a3", &policy);
 }
 
+#[test]
+fn the_keys_of_a_restore_that_was_abandoned_are_no_peers_of_the_ledger_that_goes_on() {
+    let dir = TestDir::with_lab();
+    let cluster = dir.cluster();
+    let (file, id) = (dir.path().join("new/lab.json"), config::new_ledger_id(Some(cluster.id)));
+    let mut abandoned = Cluster { file, id, ..dir.cluster() };
+    for node in &mut abandoned.nodes {
+        (node.cert, node.key) = (dir.path().join("new/cert"), dir.path().join("new/key"));
+    }
+    abandoned.issue(&[Identity::Node("a3".into())].into(), None).unwrap();
+    let exchange =
+        |keys| Impostor::connect(keys, "a3", "b3", GOSSIP)?.introduce(Topology::clone, &json!({}));
+    persist(|| exchange(&cluster));
+    assert!(exchange(&abandoned).is_err(), "b3 has taken that key for a3's");
+}
+
 /// The thief has kept the machine that was a1, which is the first that b3 asks.
 #[test]
 fn a_node_with_an_empty_disk_takes_no_topology_from_a_revoked_nodes_key() {
@@ -816,4 +832,97 @@ fn a_revocation_holds_although_the_disk_of_the_witness_that_saved_it_has_gone_ba
     dir.succeed("lab start a --dir .");
     until(|| ask(&thief, "b3").is_ok_and(|it| it.0 == 401));
     until(|| ask(&cluster, "b3").is_ok_and(|it| it.0 == 200));
+}
+
+/// The other host's range reaches b3 between this command's check and its own revocation.
+#[test]
+fn the_end_of_a_rotation_does_not_report_a_certificate_as_kept_that_another_host_has_revoked() {
+    let (dir, mut world) = (TestDir::new(), World::start());
+    let bank = Identity::Member(7.try_into().unwrap());
+    let [theirs, ours] = [(); 2].map(|()| {
+        world.cluster.issue(&[bank.clone()].into(), None).unwrap();
+        Certificate::load(&world.cluster.files_of(&bank).unwrap().cert).unwrap().serial
+    });
+    let range = json!({ "revoke": [theirs.predecessors()] });
+    https(&world.cluster, Caller::Operator, "b3", "POST /v1/policy", &range).unwrap();
+    let b3 = &mut world.cluster.nodes[5].api;
+    *b3 = crate::machines::relay_after(2, b3);
+    world.cluster.save().unwrap();
+    let file = world.cluster.file.display();
+    let finish = format!("certs revoke --member 7 --superseded --keep {ours} --cluster {file}");
+    let (exit, report) = dir.spawn(&finish).finish();
+    assert!(exit != Some(0) && report.to_string().contains("rotate again"), "{report}");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "one key has shut every other operator out")]
+    fn one_operator_cannot_revoke_all_the_others() {
+        let world = World::start();
+        let name = "mallory".parse().unwrap();
+        world.cluster.issue_to_operator(name, service::Roles::all(), None).unwrap();
+        let (thief, operator) = (world.cluster.clone().acting_as(name), Caller::Operator);
+        let other = Certificate::load(&world.cluster.operator.cert).unwrap().serial;
+        https(&thief, operator, "a1", "POST /v1/policy", &json!({ "revoke": [other] })).unwrap();
+        let answer = https(&world.cluster, operator, "a1", "GET /v1/policy", &Value::Null);
+        assert_eq!(answer.unwrap().0, 200, "one key has shut every other operator out");
+    }
+
+    /// The scripted a1 hears of no revocation, as its thief would pretend.
+    #[test]
+    #[should_panic(expected = "the client has believed a revoked key")]
+    fn a_client_believes_no_node_whose_key_is_revoked() {
+        let world = World::start();
+        let (cluster, a1) = (&world.cluster, &world.cluster.nodes[0]);
+        let revoke = json!({ "revoke": [Certificate::load(&a1.cert).unwrap().serial] });
+        for node in cluster.data_nodes().skip(1) {
+            https(cluster, Caller::Operator, &node.name, "POST /v1/policy", &revoke).unwrap();
+        }
+        world.nodes[1..].iter().for_each(|it| it.behave(Behaviour::BelieveInLeader));
+        let answer = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = client::Client::first_contact(cluster, member(7), Default::default());
+            client.unwrap().balance(1.try_into().unwrap()).await
+        });
+        assert!(answer.is_err(), "the client has believed a revoked key");
+    }
+
+    #[test]
+    #[should_panic(expected = "b3 has trusted the thief")]
+    fn two_nodes_that_were_stopped_do_not_vouch_for_a_revoked_nodes_key_to_each_other() {
+        let dir = TestDir::with_lab();
+        let (cluster, true_one) = (dir.cluster(), topology(&dir.cluster()));
+        dir.succeed("lab kill b2 --dir .");
+        dir.succeed("lab kill b3 --dir .");
+        let revoke = "certs revoke --node a1 --force --stopped b2,b3 --cluster lab.json";
+        until(|| dir.spawn(revoke).finish().0 == Some(0));
+        dir.succeed("lab kill all --dir .");
+        let _thief = listen_as_a1(&cluster, true_one, json!({}));
+        start(&dir, "b2");
+        start(&dir, "b3");
+        let began = Instant::now();
+        while began.elapsed() < TIMEOUT {
+            let mut link = persist(|| Impostor::connect(&cluster, "a1", "b3", GOSSIP));
+            let exchange = link.introduce(Topology::clone, &json!({}));
+            assert!(exchange.is_err(), "b3 has trusted the thief");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "another member has used up the ID")]
+    fn a_member_cannot_use_up_an_id_that_another_is_about_to_choose() {
+        let dir = TestDir::new();
+        let accounts = "account,member,opening_balance,overdraft_limit\n7,7,9,0\n8,8,9,0\n";
+        fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
+        dir.succeed("lab up --dir . --accounts accounts.csv");
+        let pay = |debit: u64, credit: u64| {
+            let mut transfer: Value = serde_json::from_str(TRANSFER).unwrap();
+            transfer["debit"] = debit.to_string().into();
+            transfer["credit"] = credit.to_string().into();
+            https(&dir.cluster(), member(debit), "a1", "POST /v1/transfers", &transfer).unwrap().0
+        };
+        assert_eq!(pay(8, 7), 200);
+        assert_eq!(pay(7, 8), 200, "another member has used up the ID");
+    }
 }

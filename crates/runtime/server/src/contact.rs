@@ -20,7 +20,7 @@ use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use config::{Policy, Serial};
-use replication::{Location, NodeSet, Site};
+use replication::{Location, NodeId, NodeSet, Site, Topology};
 use service::{Mode, Status};
 
 use crate::peers::Host;
@@ -212,23 +212,13 @@ impl Host {
             return true;
         }
         let Some(topology) = self.directory.topology() else { return false };
-        let (done, exchanges) = mpsc::channel();
-        // A cluster file that is newer than the disk has no address for a machine that has gone since.
-        for peer in topology.nodes().filter(|&peer| self.directory.locate(peer).is_some()) {
-            let (host, done) = (self.clone(), done.clone());
-            // The exchange with this node itself succeeds at once.
-            spawn("refresh", move || _ = host.tell_policy(peer).map(|()| done.send(peer)));
-        }
-        drop(done);
-        let deadline = Instant::now() + REFRESH_TIMEOUT;
-        let (mut heard, patience) =
-            (NodeSet::EMPTY, || deadline.saturating_duration_since(Instant::now()));
+        let mut heard = NodeSet::EMPTY;
         let mut unheard = topology.nodes().count();
         let may_have_forgotten = |name: &str| {
             self.gossip.peer_awaits_first_leader(name)
                 || name == self.directory.me.name && self.gossip.awaits_first_leader()
         };
-        while let Ok(peer) = exchanges.recv_timeout(patience()) {
+        for peer in self.exchange_policies(&topology) {
             unheard -= 1;
             if !may_have_forgotten(topology.name(peer)) {
                 heard = heard.with(peer);
@@ -242,6 +232,35 @@ impl Host {
             }
         }
         self.contact.is_in_touch()
+    }
+
+    /// Tells the other nodes that this one is about to revoke `serials`, and yields the name of each node
+    /// that has answered. See [`crate::intents`].
+    pub(crate) fn announce(
+        self: &Arc<Self>,
+        serials: &[Serial],
+    ) -> impl Iterator<Item = String> + use<> {
+        self.gossip.intents.add(serials.iter().map(|&it| (it, config::INTENT_LASTS)));
+        let answers = self.directory.topology().map(|topology| {
+            self.exchange_policies(&topology).map(move |peer| topology.name(peer).to_owned())
+        });
+        answers.into_iter().flatten()
+    }
+
+    /// Yields each node once its exchange has succeeded, until time is up. This node's own does at once.
+    fn exchange_policies(
+        self: &Arc<Self>,
+        topology: &Topology,
+    ) -> impl Iterator<Item = NodeId> + use<> {
+        let (done, exchanges) = mpsc::channel();
+        // A cluster file that is newer than the disk has no address for a machine that has gone since.
+        for peer in topology.nodes().filter(|&peer| self.directory.locate(peer).is_some()) {
+            let (host, done) = (self.clone(), done.clone());
+            spawn("refresh", move || _ = host.tell_policy(peer).map(|()| done.send(peer)));
+        }
+        let deadline = Instant::now() + REFRESH_TIMEOUT;
+        let patience = move || deadline.saturating_duration_since(Instant::now());
+        std::iter::from_fn(move || exchanges.recv_timeout(patience()).ok())
     }
 
     /// Fails unless this node has reason to think that it would know if the peer's certificate were

@@ -148,17 +148,17 @@ impl PeerDirectory {
         self.linked_with.write().unwrap_or_else(PoisonError::into_inner).insert(peer, serial);
     }
 
-    /// The nodes that have lost their links to this policy's revocations. It includes this one.
-    pub fn nodes_shut_out_by(&self, policy: &config::Policy) -> Vec<String> {
+    /// The nodes that made their latest links with such a certificate. It includes this one.
+    pub fn nodes_linked_with(&self, is_such: impl Fn(Serial) -> bool) -> Vec<String> {
         let Some(topology) = self.topology() else { return Vec::new() };
         let own = Certificate::load(&self.me.cert).ok().map(|it| it.serial);
         let linked_with = self.linked_with.read().unwrap_or_else(PoisonError::into_inner);
-        let is_shut_out = |node: &NodeId| {
+        let has_one = |node: &NodeId| {
             let is_me = topology.name(*node) == self.me.name;
             let serial = if is_me { own } else { linked_with.get(node).copied() };
-            serial.is_some_and(|it| policy.is_revoked(it))
+            serial.is_some_and(&is_such)
         };
-        topology.nodes().filter(is_shut_out).map(|node| topology.name(node).to_owned()).collect()
+        topology.nodes().filter(has_one).map(|node| topology.name(node).to_owned()).collect()
     }
 
     fn route(&self, name: &str, address: &str) -> (String, String) {

@@ -51,7 +51,7 @@ impl Statement {
 
 pub(crate) struct Statements {
     notary: Notary,
-    ledger: Uuid,
+    pub ledger: Uuid,
     /// The witness's name, which no change of machines alters.
     pub witness: String,
     file: PathBuf,

@@ -4,9 +4,14 @@
 //! offline. The check for drains does not fit, because a drained node still votes until another has
 //! taken its place, and a revoked one is gone at once.
 
+use std::time::Duration;
+
 use service::{PartitionStatus, Status};
 
 use crate::Site;
+
+/// How long nodes remember that one of them is about to revoke a node's certificate.
+pub const INTENT_LASTS: Duration = Duration::from_secs(10);
 
 /// Whether the ledger would serve if the nodes called `shut_out` were to vanish now.
 pub fn could_serve_without(status: &Status, shut_out: &[String]) -> bool {

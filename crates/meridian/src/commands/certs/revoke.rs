@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use clap::ArgGroup;
 use client::CertificateSurvey;
-use config::{Certificate, Cluster, Identity, Serial, could_serve_without};
+use config::{Certificate, Cluster, Identity, Policy, Serial, could_serve_without};
 use serde_json::json;
 
 use super::Holders;
@@ -77,10 +77,7 @@ pub fn revoke(
         let mut known = Certificate::sorted(issued.iter().cloned().chain(seen));
         known.retain(|it| it.identity == *holder && Some(it.serial) != kept);
         if let Some(kept) = kept {
-            ensure!(
-                !policy.as_ref().is_ok_and(|it| it.is_revoked(kept)),
-                "{kept} is itself revoked, so {holder} would be left with nothing; rotate again"
-            );
+            policy.iter().try_for_each(|policy| check_is_valid(policy, holder, kept))?;
             notes += &format!("\n{holder} keeps {kept}.");
         } else if known.is_empty() && !cluster.has_issued_to(holder) {
             if let Identity::Node(name) = holder {
@@ -117,8 +114,20 @@ pub fn revoke(
     revoked.extend(holders.iter().map(|it| format!("whatever any admin host has issued to {it}")));
     // A node cannot see that its peers have newer certificates, because their links keep the old.
     let outcome = revocation::revoke(&cluster, serials, force || superseded, &patience)?;
+    // Another admin host may have ended a rotation of its own at the same moment.
+    for Certificate { identity, serial, .. } in &kept {
+        check_is_valid(&outcome.policy, identity, *serial)?;
+    }
     let text = format!("Revoked {}.{notes}\n{}", revoked.join(", "), outcome.text);
     Ok(Report::new(&outcome.json, text).answer(outcome.has_succeeded))
+}
+
+fn check_is_valid(policy: &Policy, holder: &Identity, kept: Serial) -> Result<()> {
+    ensure!(
+        !policy.is_revoked(kept),
+        "{kept} is itself revoked, so {holder} cannot keep it; rotate again"
+    );
+    Ok(())
 }
 
 /// Returns each holder's new certificate, which `keep` must name.

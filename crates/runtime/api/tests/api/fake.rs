@@ -253,6 +253,10 @@ impl Backend for State {
         names.filter(|name| serials.iter().any(|it| it.is_of_node(name))).collect()
     }
 
+    fn announce_revocation(&self, _: &[config::Serial]) -> Box<dyn Iterator<Item = String>> {
+        Box::new(self.seen.get().cloned().into_iter().flat_map(|it| it.nodes).map(|it| it.name))
+    }
+
     fn begin_cut(&self, _: ledger::CutTag) {}
 
     fn snapshot(&self, _: ledger::PartitionId) -> Option<Arc<ledger::BackupCut>> {

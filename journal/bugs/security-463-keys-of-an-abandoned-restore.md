@@ -1,0 +1,30 @@
+# security-463: A revocation by name misses the certificates of an abandoned successor
+
+**Status:** Partly fixed. The keys that a restore makes for nodes are refused.
+
+**Found by:** A model that listed what the manual admits.
+
+## How it showed
+A data node's key that had been issued for a later ledger exchanged policies with a node of the ledger that went on. Such a key can create money, and `certs revoke --node` did not cover it.
+
+## Cause
+A restore issues every node a key under the same authority, in the new ledger's generations. A revocation by name ends at this ledger's.
+
+## Fix
+A node refuses a peer whose generation is over 512 beyond any that its ledger's ID and the revocations explain. The news of a successor comes earlier in the handshake, and still arrives.
+A node whose own certificate looks the same makes no such check, since it has missed a revocation and needs its peers.
+
+## What remains
+- The certificate of an abandoned `--for-recovery` is within that margin, because the witness's later certificates from that host follow it. Another host's revocation by name misses it.
+  A range up to the end of the ledger's generations would cover it, but also the certificate of the next real recovery, which is issued while no node can be asked.
+- Callers' certificates are not checked. After a real restore they call the old nodes with just such certificates, and must be told which ledger answers, not that their key is invalid.
+- A random serial number of `eb8aab4` that no host and no node knows of is covered by no name.
+
+`--serial` revokes each of these.
+
+## Tests
+`the_keys_of_a_restore_that_was_abandoned_are_no_peers_of_the_ledger_that_goes_on` failed without the fix, on real processes.
+`a_revocation_by_name_covers_the_witness_of_an_abandoned_recovery` is expected to fail.
+
+## Cost
+A host whose `issued/` has such a restore's certificates issues in that generation too. Peers take the result only once its rotation has been ended.
