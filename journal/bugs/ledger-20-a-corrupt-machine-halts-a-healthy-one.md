@@ -1,6 +1,6 @@
 # ledger-20: A machine with corrupt memory halts a healthy one
 
-**Status:** Partly fixed. A message that flips after it was made halts only its sender. One that is computed wrongly still halts its receiver.
+**Status:** Fixed.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -16,17 +16,11 @@ Halting is then the safe thing to do. Until it halts, the node can give wrong an
 A message gets its checksum when it is made. Its sender compares that before it leaves the node, and the receiver drops a delivery that does not fit.
 The tests are `a_message_that_has_changed_since_it_was_sent_does_not_leave_the_node` and the script `verdict_that_flips_after_it_is_made_misleads_no_other_node`. The script below now reverses its verdict before the checksum is made.
 
-For that case none was built. We considered two.
-
-- A replica could wait for the same message from two machines. Every pass that crosses machines would then wait for the slower of two, and a partition with one working replica nearby would depend on the other site.
-- A halted node could start again by itself. But it cannot tell whether its own memory was at fault, so a faulty machine would return, and give wrong answers again.
+For that case, a replica now executes a message from another machine only once a second machine has sent the same checksum ([decision 410](../decisions/410-two-machines-vouch-for-a-message.md)).
 
 ## Tests
-`corrupt_machine_halts_no_healthy_one` is expected to fail. It ended in "b3 halts" in 6 of 6 runs. `follower_that_takes_a_corrupt_verdict_halts` shows that starting such a node cures it.
+`corrupt_machine_halts_no_healthy_one` ended in "b3 halts" in 6 of 6 runs, and now passes. It also demands that b3 was sent the wrong verdict, and b3 is no longer exempt from the comparison of digests.
+`follower_that_takes_a_corrupt_verdict_halts` and its twin for a leader now reverse the verdict in the receiver's memory, after the comparison, so that they still reach the halt.
 
 ## Cost
-None.
-
-## Review
-A second model read the simulator's new fault, and ran the script, which failed for its reason. A misled node is exempt from the comparison of digests, but not from the rule against halting.
-Only this script and that of [ledger-21](ledger-21-a-wrong-result-is-logged.md) can mislead a node, so every other run is checked as before. Whoever fixes the bug must remove the exemption.
+With more than three machines in a site, each pass waits for the slower of two machines, and a node gets twice as many deliveries. Half of them hold only checksums. With three machines there is none unless a replica is behind.

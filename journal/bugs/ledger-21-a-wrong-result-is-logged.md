@@ -1,6 +1,6 @@
 # ledger-21: One corrupt machine gets a wrong result logged, and the runbook did not cover the wait that follows
 
-**Status:** Partly fixed. The runbook now has a way out, which is tested. The wrong result can still be logged.
+**Status:** Fixed. The runbook keeps its way out, for two machines that are corrupt alike.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -17,11 +17,10 @@ so the epoch never becomes stable, and reaches no archive or checkpoint. Only a 
 ## Fix
 The runbook's row now covers nodes that wait for the halted ones, and its row for that wait leads there. The status names the halted nodes, and their logs say why they stopped. `meridian recover` drops the receipts, and has the last epochs executed again.
 
-A message that flips after it was made [no longer reaches a receiver](ledger-20-a-corrupt-machine-halts-a-healthy-one.md). For one that is computed wrongly, we did not stop the receipt from being logged. More confirmations would narrow the gap and not close it, since one sender can mislead any number of replicas. The leaders would have to add up an epoch's checksums
-among themselves before any of them logs a receipt, which is a new exchange on the path to stability.
+A wrong message now [reaches no replica](ledger-20-a-corrupt-machine-halts-a-healthy-one.md) on another machine, so no second replica confirms a result that follows from it.
 
 ## Tests
-- `corrupt_machine_gets_no_wrong_receipt_logged` is expected to fail. The wrong receipt committed in 6 of 6 runs.
+- `corrupt_machine_gets_no_wrong_receipt_logged` passes. Without the fix, the wrong receipt committed in 6 of 6 runs.
 - `a_recovery_drops_a_wrong_result_that_halts_only_some_nodes`, and the same without the suspect machine, follow the runbook on processes. Every balance is kept, and `verify` says `sound`.
   They forge the receipt's checksum on disk, so the voters halt as they compare that receipt, and not as they add the epoch's receipts up. The recovery treats both alike.
 

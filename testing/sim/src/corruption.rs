@@ -20,8 +20,6 @@ use crate::world::World;
 pub enum Memory {
     #[default]
     Sound,
-    /// The next verdict on a credit that the node receives from another will be reversed.
-    AwaitsVerdict,
     /// A bit will flip in the amount of the next transfer that the node receives from a gateway.
     AwaitsTransfer,
     Corrupt,
@@ -29,8 +27,8 @@ pub enum Memory {
     SendsWrongVerdicts,
     /// Likewise for every verdict, but after it has got its checksum.
     FlipsSentVerdicts,
-    /// The memory is sound, so the node must not halt. But it has been sent a reversed verdict.
-    Misled,
+    /// The memory is sound, and every check applies. But the node has been sent a reversed verdict.
+    WasSentWrongVerdict,
 }
 
 impl World<'_> {
@@ -104,10 +102,11 @@ impl World<'_> {
         process.memory = Memory::Corrupt;
     }
 
-    pub fn corrupt_next_verdict(&mut self, node: NodeId) {
+    pub fn corrupt_next_verdict(&mut self, node: NodeId, partition: PartitionId) {
         say!(self, Events, "CORRUPT the next verdict that {} receives", name(node));
         let process = self.machine_mut(node).process.as_mut().expect("it is running");
-        process.memory = Memory::AwaitsVerdict;
+        process.node.execution.executor_mut(partition).expect("it holds it").corrupt_next_verdict();
+        process.memory = Memory::Corrupt;
     }
 
     pub fn corrupt_next_transfer(&mut self, node: NodeId) {
@@ -135,8 +134,8 @@ impl World<'_> {
         )
     }
 
-    pub fn is_misled(&self, node: NodeId) -> bool {
-        self.memory(node) == Some(Memory::Misled)
+    pub fn was_sent_a_wrong_verdict(&self, node: NodeId) -> bool {
+        self.memory(node) == Some(Memory::WasSentWrongVerdict)
     }
 
     fn memory(&self, node: NodeId) -> Option<Memory> {
@@ -156,8 +155,7 @@ impl World<'_> {
             process.memory = Memory::Corrupt;
         }
         let afterwards = match (self.memory(envelope.from), self.memory(node)) {
-            (_, Some(Memory::AwaitsVerdict)) => Memory::Corrupt,
-            (Some(Memory::SendsWrongVerdicts), Some(Memory::Sound)) => Memory::Misled,
+            (Some(Memory::SendsWrongVerdicts), Some(Memory::Sound)) => Memory::WasSentWrongVerdict,
             (Some(Memory::FlipsSentVerdicts), Some(Memory::Sound)) => Memory::Sound,
             _ => return,
         };
@@ -166,7 +164,7 @@ impl World<'_> {
             let awaited = self.executor(node, stream.to).and_then(|it| it.awaited(stream.from));
             let taken = awaited.and_then(|it| it.0.checked_sub(first.0)).unwrap_or(u64::MAX);
             let has_one = messages.iter_mut().skip(taken as usize).any(|it| it.corrupt_verdict());
-            // The other faults make a verdict wrong where no checksum covers it.
+            // The other fault makes a verdict wrong where no checksum covers it.
             if afterwards != Memory::Sound {
                 *delivery = Delivery::new(*stream, *first, std::mem::take(messages));
             }

@@ -4,6 +4,20 @@ use crate::commit::message::Body;
 use crate::{AccountId, Executor, PassMessage};
 
 impl Executor {
+    /// Reverses the next verdict on a credit that arrives from another node, after every check of it.
+    pub fn corrupt_next_verdict(&mut self) {
+        self.corrupts_next_verdict = true;
+    }
+
+    pub fn awaits_verdict_to_corrupt(&self) -> bool {
+        self.corrupts_next_verdict
+    }
+
+    pub(crate) fn corrupt_if_due(&mut self, mut message: PassMessage) -> PassMessage {
+        self.corrupts_next_verdict = self.corrupts_next_verdict && !message.corrupt_verdict();
+        message
+    }
+
     /// Flips a bit in an account's balance while it lies in memory.
     pub fn flip_stored_balance(&mut self, account: AccountId) {
         let accounts = &mut self.partition_mut().accounts;

@@ -125,7 +125,6 @@ impl World<'_> {
         let (epoch, stable) = (executor.partition().epoch(), executor.stable());
         check!(
             self.is_corrupt(node)
-                || self.is_misled(node)
                 || reference
                     .state_at(epoch)
                     .is_some_and(|it| it.0 == executor.partition().digest()),

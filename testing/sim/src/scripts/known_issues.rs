@@ -4,9 +4,7 @@
 //! The test fails once the script passes, so whoever fixes the bug must move the script to the
 //! module of its subject. `--script NAME` runs these scripts, and `--script all` leaves them out.
 
-use node::Message;
 use replication::Site;
-use service::{Call, Caller};
 
 use super::corruptions::expect_no_wrong_balance;
 use super::degraded::lose_site_b;
@@ -14,7 +12,6 @@ use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, revert_a2_after_only_b3_has_heard_of_it,
     settle_on_three_voters_and_freeze_two,
 };
-use super::helpers::{P0, P1, append};
 use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::FOR_EVER;
@@ -43,8 +40,6 @@ macro_rules! known_issues {
 
 known_issues![
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
-    corrupt_machine_halts_no_healthy_one => "b3 halts, because",
-    corrupt_machine_gets_no_wrong_receipt_logged: RotatingRoles => "in the reference, this replica's result",
     reverted_voter_meets_only_peers_that_it_never_answered_since: ProductionRoles => "without the committed entry",
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
     reverted_voter_votes_before_the_news_of_its_answers_arrives: ProductionRoles => "without the committed entry",
@@ -99,42 +94,6 @@ fn only_site_and_the_witness_freeze_in_turn(world: &mut World) {
 /// The balance and its check value both follow the amount, so they agree.
 fn node_that_has_posted_a_corrupt_amount_does_not_report_the_balance(world: &mut World) {
     expect_no_wrong_balance(world, |world, account| world.corrupt_balance(B3.id(), account));
-}
-
-/// b3 takes a message from one replica of another partition, and compares it with no other.
-fn corrupt_machine_halts_no_healthy_one(world: &mut World) {
-    send_wrong_verdicts(world, B2, B3, |world, node| world.corrupt_sent_verdicts(node));
-    world.resume();
-}
-
-/// b1 confirms the result of the leader a1, because both have taken the same wrong verdict.
-fn corrupt_machine_gets_no_wrong_receipt_logged(world: &mut World) {
-    send_wrong_verdicts(world, A2, A1 | B1, |world, node| world.corrupt_sent_verdicts(node));
-    world.resume();
-}
-
-/// The receivers' own replicas of partition 1 fall behind, and the only other one that they hear of is
-/// the sender's. Their replicas of partition 0 therefore take its verdicts, and miss a credit.
-pub(super) fn send_wrong_verdicts(
-    world: &mut World,
-    sender: Nodes,
-    receivers: Nodes,
-    corrupt: fn(&mut World, replication::NodeId),
-) {
-    world.quiesce();
-    world.hold(move |packet| {
-        append(packet, ALL, receivers) && packet.partition() == Some(P1)
-            || packet.goes(DATA - sender - receivers, receivers)
-                && matches!(packet.message, Message::Progress(..))
-    });
-    let pay = |world: &mut World| {
-        let transfer = world.clients.workload.probe_transfer_between(P1, P0);
-        world.call(sender.id(), Caller::Operator, Call::Transfer(transfer));
-        world.wait(60..=70);
-    };
-    (0..3).for_each(|_| pay(world));
-    corrupt(world, sender.id());
-    (0..5).for_each(|_| pay(world));
 }
 
 /// a1 and b1 reach the others, but freeze a few milliseconds after the snapshot.

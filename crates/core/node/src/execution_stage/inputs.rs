@@ -1,13 +1,13 @@
 //! Dispatches each call, message and disk result to the part of the node that handles it.
 
-use ledger::{AuditLog, CallRef, Command, Executor, Partition, PartitionId, Step};
+use ledger::{AuditLog, CallRef, Command, Executor, Partition, PartitionId};
 use replication::{Location, LogId, NodeId};
 use service::{Call, Caller, Reply, RetryReason};
 
 use super::{ExecutionStage, hosted};
 use crate::disk::{Done, Job, LookupResult};
 use crate::handover::{News, Order, Question};
-use crate::message::{Delivery, EpochGoals, Message, Progress, Response, gateway_of};
+use crate::message::{EpochGoals, Message, Progress, Response, gateway_of};
 use crate::proxy::ReplicatorProxy;
 use crate::{CallId, CheckValue, Effect, Input, Time, ToExecution, group};
 
@@ -173,19 +173,7 @@ impl ExecutionStage {
             }
             Message::Deliveries(deliveries) => {
                 for delivery in deliveries {
-                    if !delivery.is_intact() {
-                        tracing::warn!(
-                            peer = from.0,
-                            "dropped a corrupt message; check both machines' memory"
-                        );
-                        continue;
-                    }
-                    let Delivery { stream, first, messages, .. } = delivery;
-                    let Some(replica) = replicas.get_mut(&stream.to) else { continue };
-                    let steps = std::iter::successors(Some(first), |step| Some(Step::next(*step)));
-                    for (step, message) in steps.zip(messages) {
-                        replica.receive_message(stream.from, step, message);
-                    }
+                    self.exchange.receive_delivery(from, delivery, replicas, outbox.now);
                 }
             }
             Message::Progress(progress, clock) => {

@@ -2,17 +2,22 @@
 //!
 //! Every replica of a partition computes the same messages and answers, so a node needs them from
 //! only one: the *nearest* replica that is not behind. With three machines in a site that is its own,
-//! and nothing crosses the network. Otherwise the node subscribes to a replica on another machine.
+//! and nothing crosses the network. Otherwise the node subscribes to a replica on another machine,
+//! and to the checksums of a second, the *checker*: see `comparison`.
 //!
 //! The nodes tell each other their [`Progress`] on every tick. That one message starts and ends the
 //! subscriptions, acknowledges what has arrived, and shows which replicas are behind. A wrong or old
 //! one can only cost time.
 
+mod comparison;
+
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use ledger::{PartitionId, Step};
 use replication::{DrainState, Location, NodeId};
 
+use self::comparison::Comparison;
 use crate::clocks::Clocks;
 use crate::message::{Delivery, EpochGoals, Message, Progress, ReplicaProgress, Stream};
 use crate::outbox::Outbox;
@@ -31,14 +36,17 @@ pub(crate) struct Exchange {
     peers: BTreeMap<NodeId, Peer>,
     /// For each of the last few ticks, oldest first: how far each partition's foremost replica was.
     frontiers: VecDeque<Vec<Step>>,
+    /// For each partition whose nearest replica is on another node, the one that it is compared with.
+    checkers: Vec<(PartitionId, NodeId)>,
+    comparison: Comparison,
 }
 
 #[derive(Default)]
 struct Peer {
     replicas: Vec<ReplicaProgress>,
     subscriptions: BTreeMap<Stream, Subscription>,
-    /// Whether it takes any partition's answers from this node.
-    takes_answers: bool,
+    /// Whether it takes any partition's answers or checksums from this node.
+    relies: bool,
     /// What this node last told the peer, and when.
     told: (Progress, Time),
 }
@@ -50,15 +58,20 @@ struct Subscription {
     next: Step,
     /// When it last acknowledged a message, or had nothing to acknowledge.
     moved_at: Time,
+    /// Whether the subscriber takes more than the checksums.
+    takes_messages: bool,
 }
 
 impl Exchange {
     pub fn receive(&mut self, from: NodeId, progress: Progress, now: Time) {
         self.goals.raise(progress.goals);
         let peer = self.peers.entry(from).or_default();
+        peer.relies = progress.relies_on_receiver();
         let renew = |(stream, awaited): (Stream, Step)| {
-            let fresh = Subscription { awaited, next: awaited, moved_at: now };
+            let takes_messages = progress.answers_from.contains(&stream.from);
+            let fresh = Subscription { awaited, next: awaited, moved_at: now, takes_messages };
             let subscription = match peer.subscriptions.get(&stream) {
+                Some(known) if takes_messages && !known.takes_messages => fresh,
                 Some(&known) if known.awaited == awaited => known,
                 Some(known) if known.awaited < awaited => {
                     Subscription { next: known.next.max(awaited), ..fresh }
@@ -69,7 +82,20 @@ impl Exchange {
         };
         peer.subscriptions = progress.subscriptions.into_iter().map(renew).collect();
         peer.replicas = progress.replicas;
-        peer.takes_answers = !progress.answers_from.is_empty();
+    }
+
+    pub fn receive_delivery(
+        &mut self,
+        from: NodeId,
+        delivery: Delivery,
+        replicas: &mut Replicas,
+        now: Time,
+    ) {
+        if !delivery.is_intact() {
+            tracing::warn!(peer = from.0, "dropped a corrupt message; check both machines' memory");
+        } else if let Some(replica) = replicas.get_mut(&delivery.stream.to) {
+            self.comparison.receive(from, delivery, replica.executor_mut(), now);
+        }
     }
 
     /// Sends each subscriber the messages that are new.
@@ -86,7 +112,9 @@ impl Exchange {
                     subscription.moved_at = outbox.now;
                 }
                 subscription.next.0 += messages.len() as u64;
-                (!messages.is_empty()).then(|| Delivery::new(stream, first, messages))
+                let whole =
+                    (!messages.is_empty()).then(|| Delivery::new(stream, first, messages))?;
+                Some(if subscription.takes_messages { whole } else { whole.without_messages() })
             };
             let deliveries: Vec<_> = peer.subscriptions.iter_mut().filter_map(delivery).collect();
             if !deliveries.is_empty() {
@@ -99,7 +127,7 @@ impl Exchange {
     /// nearest replica has changed.
     pub fn tick(
         &mut self,
-        replicas: &Replicas,
+        replicas: &mut Replicas,
         replicator: &ReplicatorProxy,
         clocks: &mut Clocks,
         tuning: &Tuning,
@@ -111,6 +139,7 @@ impl Exchange {
                 subscription.next = subscription.awaited;
             }
         }
+        self.comparison.tick(replicas, outbox.now);
         let changed = self.choose_nearest(replicas, replicator, outbox);
         self.send_progress(replicas, replicator, clocks, tuning, outbox);
         changed
@@ -123,6 +152,7 @@ impl Exchange {
         outbox: &mut Outbox,
     ) -> Vec<PartitionId> {
         let (me, mut frontier, mut changed) = (outbox.me, Vec::new(), Vec::new());
+        self.checkers.clear();
         for (partition, nearest) in (0..).map(PartitionId).zip(&mut outbox.nearest) {
             let sent_by = |node| {
                 if node == me {
@@ -140,14 +170,21 @@ impl Exchange {
                 // lag is near the limit is not chosen and dropped in turn.
                 let is_kept = Some(node) == *nearest;
                 let past = if is_kept { self.frontiers.front() } else { self.frontiers.back() };
+                let is_behind = past.is_some_and(|past| sent < past[partition.index()]);
                 (
-                    past.is_some_and(|past| sent < past[partition.index()]),
+                    // If all but one are behind, a checker that has stopped must not be preferred.
+                    is_behind.then_some(Reverse(sent)),
+                    self.comparison.disputes_of(node),
                     !replicator.is_listening(node, group(partition)),
                     node != me && replicator.drain_state(node) > DrainState::Serving,
                 )
             };
             let chosen = candidates.clone().min_by_key(drawbacks).map(|(node, _)| node);
-            let fit = candidates.filter(|it| drawbacks(it) == (false, false, false));
+            if chosen != Some(me) {
+                let others = candidates.clone().filter(|it| it.0 != me && Some(it.0) != chosen);
+                self.checkers.extend(others.min_by_key(drawbacks).map(|it| (partition, it.0)));
+            }
+            let fit = candidates.filter(|it| drawbacks(it) == (None, 0, false, false));
             let further = &mut outbox.further[partition.index()];
             further.clear();
             further.extend(fit.map(|(node, _)| node).filter(|&node| Some(node) != chosen));
@@ -187,13 +224,14 @@ impl Exchange {
                     },
                 )
             };
-            let subscriptions = answers_from.iter().flat_map(streams_from).collect();
+            let checked = self.checkers.iter().filter(|it| it.1 == node).map(|it| &it.0);
+            let subscriptions = answers_from.iter().chain(checked).flat_map(streams_from).collect();
             let progress =
                 Progress { goals: self.goals, replicas: own.clone(), answers_from, subscriptions };
-            let Peer { told, takes_answers, .. } = self.peers.entry(node).or_default();
+            let Peer { told, relies, .. } = self.peers.entry(node).or_default();
             // A distant node only compares this one's progress with its own site's, until either relies on the other.
             let are_linked =
-                *takes_answers || [&progress, &told.0].iter().any(|it| !it.answers_from.is_empty());
+                *relies || progress.relies_on_receiver() || told.0.relies_on_receiver();
             if !close.has(node)
                 && !are_linked
                 && outbox.now < told.1 + tuning.tick * BEHIND_TICKS as u32
