@@ -12,7 +12,8 @@ Neither the window's decisions nor its hash index had a check value. The replica
 
 ## Fix
 Each decision has a check value, which is tested when a lookup meets it and when a checkpoint is written. The index is now a small table of our own, with a parity bit in each slot, because the
-library's control bytes cannot be checked. A mismatch halts the node before it answers. The window's few other words, such as its start and the seed of its hash, are still unchecked, which is part of ledger-7.
+library's control bytes cannot be checked. A mismatch halts the node before it answers. Each generation's start and the seed of its hash have a check value too, which costs a lookup one more hash
+(`a_corrupt_start_or_seed_hides_no_decision_unnoticed`).
 
 ## Tests
 `no_flipped_bit_in_the_index_hides_a_decision_unnoticed`, `any_flipped_bit_in_a_decision_is_found_when_its_id_is_looked_up` and

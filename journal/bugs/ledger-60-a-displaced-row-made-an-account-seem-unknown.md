@@ -19,5 +19,6 @@ The other account must have the same shard and the same tag.
 ## Cost
 Two hashes for each collision.
 
-## What remains
-The account whose changed row has moved is read from its page, as it was when the checkpoint began. Only the comparison between replicas shows that, as it did with the earlier overlay.
+## The row that has moved
+Its account was read from its page, as it was when the checkpoint began. An overlay now keeps each place twice, and a search compares those that it visits. That takes no more memory.
+The test is `an_account_whose_changed_row_has_moved_is_not_read_as_it_was_before`.

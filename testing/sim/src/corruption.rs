@@ -58,7 +58,16 @@ impl World<'_> {
         process.memory = Memory::Corrupt;
     }
 
-    /// Gives the account a wrong balance with a check value that fits, as a corrupt amount would.
+    pub fn post_corrupt_amount(&mut self, node: NodeId, account: AccountId) {
+        say!(self, Events, "CORRUPT a posting to account {account} at {}", name(node));
+        let partition = self.setup.placement.of_account(account);
+        let process = self.machine_mut(node).process.as_mut().expect("it is running");
+        let executor = process.node.execution.executor_mut(partition).expect("it holds it");
+        executor.post_corrupt_amount(account);
+        process.memory = Memory::Corrupt;
+    }
+
+    /// Gives the account a wrong balance with a check value that fits.
     pub fn corrupt_balance(&mut self, node: NodeId, account: AccountId) {
         say!(self, Events, "CORRUPT the balance of account {account} at {}", name(node));
         let partition = self.setup.placement.of_account(account);

@@ -24,8 +24,12 @@ impl Executor {
         accounts.get_to_corrupt(account).expect("the account is here").balance.0 ^= 1 << 20;
     }
 
-    /// Gives an account a wrong balance with a check value that fits, as a posting with a corrupt
-    /// amount would.
+    /// Changes an account as a posting with a corrupt amount would.
+    pub fn post_corrupt_amount(&mut self, account: AccountId) {
+        self.partition_mut().accounts.post_unexplained(account, 1 << 20);
+    }
+
+    /// Gives an account a wrong balance with a check value that fits. Only another replica can tell.
     pub fn corrupt_balance(&mut self, account: AccountId) {
         let accounts = &mut self.partition_mut().accounts;
         let row = accounts.get_to_corrupt(account).expect("the account is here");

@@ -39,7 +39,7 @@ macro_rules! known_issues {
 }
 
 known_issues![
-    node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
+    node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
     reverted_voter_meets_only_peers_that_it_never_answered_since: ProductionRoles => "without the committed entry",
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
     reverted_voter_votes_before_the_news_of_its_answers_arrives: ProductionRoles => "without the committed entry",
@@ -91,8 +91,8 @@ fn only_site_and_the_witness_freeze_in_turn(world: &mut World) {
     world.expect_service();
 }
 
-/// The balance and its check value both follow the amount, so they agree.
-fn node_that_has_posted_a_corrupt_amount_does_not_report_the_balance(world: &mut World) {
+/// It stands for any corruption that every check on one machine misses. A read asks no second machine.
+fn node_whose_wrong_balance_fits_its_check_value_does_not_report_it(world: &mut World) {
     expect_no_wrong_balance(world, |world, account| world.corrupt_balance(B3.id(), account));
 }
 

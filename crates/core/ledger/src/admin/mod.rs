@@ -204,9 +204,11 @@ impl Partition {
         self.audit_upgrades(upgrades);
         // The whole epoch runs by one version of the rules, so the switch comes last.
         let mut next_rules = self.rules();
-        for &directive in &votes[AuditLog::ADMIN_PARTITION.index()].directives {
-            let report = match directive {
-                Directive::Op(id, AdminAction::Change(change)) => self.decide_change(id, change),
+        for directive in &votes[AuditLog::ADMIN_PARTITION.index()].directives {
+            let report = match *directive {
+                Directive::Op(id, AdminAction::Change(ref change)) => {
+                    self.decide_change(id, change)
+                }
                 Directive::Op(id, AdminAction::CutOff) => {
                     let totals = self.take_totals().map(|share| Report::Totals(id, share));
                     self.state.admin.reports.extend(totals);
@@ -229,7 +231,7 @@ impl Partition {
                     if self.accounts.get(account).is_some_and(|row| row.limit < limit) {
                         Some(Report::NeedsApproval(id, round))
                     } else {
-                        self.decide_change(id, Change::SetLimit(account, limit))
+                        self.decide_change(id, &Change::SetLimit(account, limit))
                     }
                 }
                 Directive::BeginWithTwoPerson => {
@@ -243,7 +245,8 @@ impl Partition {
     }
 
     /// Makes or refuses the change, unless it is to an account of another partition.
-    fn decide_change(&mut self, id: AdminOpId, change: Change) -> Option<Report> {
+    fn decide_change(&mut self, id: AdminOpId, source: &Change) -> Option<Report> {
+        let change = *source;
         if change.account().is_some_and(|it| self.placement().of_account(it) != self.id()) {
             return None;
         }
@@ -252,7 +255,8 @@ impl Partition {
         if !self.answers.allow(|| Intent::Change(id, change), outcome) {
             return Some(Report::Undecided(id));
         }
-        checked.and_then(|()| self.make_change(id, change)).err().map(|it| Report::Refused(id, it))
+        let made = checked.and_then(|()| self.make_change(id, change));
+        made.map(|()| self.explain_change(source)).err().map(|it| Report::Refused(id, it))
     }
 
     /// Keeps an operation until the next epoch's reports, or answers it if it was not passed on.

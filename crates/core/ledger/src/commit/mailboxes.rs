@@ -181,6 +181,14 @@ impl Outbox {
         self.steps.get(place)?.get(receiver.index())
     }
 
+    /// The verdicts for each partition, if those were the last messages to be sent.
+    pub fn latest_verdicts(&self) -> Vec<&Verdicts> {
+        let bodies = self.steps.back().into_iter().flatten().map(|it| &*it.body);
+        bodies
+            .filter_map(|body| if let Body::Verdicts(it) = body { Some(it) } else { None })
+            .collect()
+    }
+
     /// The sum of the checksums of what partition `me` has sent to the others in this epoch, and of the
     /// times in all its messages.
     pub fn checksum(&self, me: PartitionId, epoch: Epoch) -> u64 {

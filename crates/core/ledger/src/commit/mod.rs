@@ -23,6 +23,7 @@
 //! | `shared` | How replicas on one node share a message |
 //! | `executor` | Runs the passes as log entries and messages arrive |
 //! | `sealed_entry` | How it notices a bit that flips in an entry |
+//! | `control_totals` | How it notices one that flips during a pass |
 //! | `mailboxes` | The messages that an executor has received, and those that it has sent |
 //! | `receipt` | How a replica replays its log alone, and how a wrong result is caught |
 //! | `consumed` | How a receipt packs its messages |
@@ -31,6 +32,7 @@
 //! See docs/design/transfers.md.
 
 pub(crate) mod consumed;
+mod control_totals;
 pub(crate) mod dedup_window;
 pub(crate) mod epoch;
 pub(crate) mod executor;
