@@ -1,6 +1,6 @@
 # ledger-7: A node with one flipped bit in a balance answers from it
 
-**Status:** Fixed as far as the fault model goes. A flipped bit in an account, its new balance, its index or a transfer on its way into the log is caught before any answer. One elsewhere can still reach a client.
+**Status:** Fixed as far as the fault model goes. Check values follow a call from the API to the log, through its execution, and back to the API. A flip outside them can still reach a client.
 
 **Found by:** The reviewing models of `eb8aab4`.
 
@@ -27,7 +27,14 @@ It does not halt, because the corrupt machine may be the gateway. Keeping the va
 A committed entry, and each message between partitions, gets a checksum when it is made. A pass compares them again before it sends or answers anything, so an amount that flips there is never shown.
 The tests are `an_amount_that_flips_in_a_committed_entry_stops_the_next_pass` and `a_bit_that_flips_in_a_message_stops_the_pass_that_uses_it`. A message is hashed two or three times instead of once, and an entry five times.
 
-**What is left.** Replies, ID lookups and admin operations on their way into the log have no check values while they are in memory, and the comparison with a limit is made once. More checks would narrow that, and we did not add them. None can close it.
+A row's check value follows the amount that is posted, so an amount that flipped at that moment went unnoticed. Each pass now ends with control totals. The table adds up the changes that were made, a second walk over the sealed
+entry and messages takes off those that were due, and the table counts as corrupt unless nothing is left. The second pass's answers and verdicts are compared in the same walk.
+
+Every call and every command now has a check value, and not only transfers. So has each request to a replica and its response, which a receiver drops on a mismatch. What waits in a gateway, and each reply until the API's thread
+takes it, is `Sealed`: it cannot be read without a comparison, and a mismatch stops the process. These values come from `Serialize`, so a new field is covered without any further code.
+
+**What is left.** These have no check value: a request or a reply inside the API, a result on its way from the disk's threads, a page or a step that a gateway is putting together, and a task's flags. The comparison with a limit is made once.
+We did not have a second node confirm each answer, which would add a hop to every call. Not even that would close the gap.
 A member that sends the amount 3, and one that sends 1 whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.
 Only a client that signed its requests and asked two nodes could tell.
 
@@ -37,7 +44,11 @@ Only a client that signed its requests and asked two nodes could tell.
 - `any_flipped_bit_in_a_row_is_found_when_the_row_is_read_or_changed` and `a_row_with_a_corrupt_id_is_not_lost_unnoticed_when_the_index_grows` failed without it.
 - The earlier scripts of corrupt balances now give the row a check value that fits, so that they still test the replicas' comparison.
 - `node_that_has_computed_a_wrong_balance_does_not_report_it`, `a_bit_that_flips_while_a_balance_is_computed_is_found_at_once` and `an_account_that_the_index_has_lost_is_not_taken_for_unknown` failed without the later fixes.
-- `node_that_has_posted_a_corrupt_amount_does_not_report_the_balance` is expected to fail. `transfer_that_is_corrupted_before_it_is_logged_moves_no_money` failed until transfers had check values.
+- `node_that_has_posted_a_corrupt_amount_does_not_report_the_balance` passes. It now makes its wrong balance by a posting. It used to write the balance and a fitting check value directly,
+  which no single flip can do any more. That form is `node_whose_wrong_balance_fits_its_check_value_does_not_report_it`, and is still expected to fail.
+- `an_amount_that_flips_as_it_is_posted_stops_the_pass_that_posts_it`, `a_debit_an_answer_and_the_verdicts_must_all_agree`, `funding_that_is_corrupted_before_it_is_logged_moves_no_other_amount`,
+  `balance_that_is_corrupted_on_its_way_to_the_gateway_is_not_reported` and `a_reply_that_has_changed_while_it_waited_is_not_given` test the last additions.
+- `transfer_that_is_corrupted_before_it_is_logged_moves_no_money` failed until transfers had check values.
 
 In the reproduction on processes, the node now halts without an answer to either call.
 
@@ -52,4 +63,4 @@ leaves a stale check value. The dedup window now has check values too: see ledge
 A later review read the four places that change a balance, which are a debit, a credit, a funding and a restore. Each announces its exact change, even at the limits of the range, so none halts a sound node.
 
 A later reviewing model compared the moved tests with their originals. `node_that_has_computed_a_wrong_balance_does_not_report_it` kept its name but got a milder fault, a bit that flips while the balance is computed.
-Its original fault is not fixed. It is `node_that_has_posted_a_corrupt_amount_does_not_report_the_balance`, with the same steps, and is still expected to fail. `receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart` moved unchanged.
+Its original fault is not fixed. It is `node_whose_wrong_balance_fits_its_check_value_does_not_report_it`, with the same steps, and is still expected to fail. `receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart` moved unchanged.

@@ -67,7 +67,7 @@ pub use commit::epoch::{Epoch, Step};
 pub use commit::executor::{Advance, Executor};
 pub use commit::message::PassMessage;
 pub use commit::receipt::{Divergence, ExecutionDigest, Receipt};
-pub use encoding::{UnknownFormat, append_encoded, crc_of_encoded, decode_exact};
+pub use encoding::{UnknownFormat, append_encoded, check_value_of, decode_exact};
 pub use intent::{Intent, IntentKey};
 pub use members::OwnChange;
 pub use members::blocking::OwnBlock;

@@ -12,9 +12,9 @@ use std::collections::VecDeque;
 
 use ledger::{CallRef, Epoch, PartitionId};
 
-use crate::Time;
 use crate::message::{Query, Request};
 use crate::outbox::Source;
+use crate::{Sealed, Time};
 
 pub(crate) struct Barriers {
     /// The name of the next barriers to be sent.
@@ -29,7 +29,7 @@ struct WaitingRead {
     source: Source,
     partition: PartitionId,
     origin: CallRef,
-    query: Query,
+    query: Sealed<Query>,
 }
 
 impl Barriers {
@@ -52,7 +52,7 @@ impl Barriers {
             source,
             partition,
             origin,
-            query,
+            query: query.into(),
         });
     }
 
@@ -77,6 +77,7 @@ impl Barriers {
             |read: &mut WaitingRead| (read.barrier.0..self.next.0).contains(&barrier.0);
         let WaitingRead { source, partition, origin, query, .. } =
             self.waiting.pop_front_if(is_covered)?;
+        let query = query.open();
         let after = if query.needs_the_barriers_epoch() { epoch } else { epoch.previous() };
         Some((source, partition, Request { origin, after: Some(after), query }))
     }

@@ -1,15 +1,15 @@
-//! A check value that follows transfers from the API to the bytes of their log entry.
+//! Check values that follow a call from the API to the bytes of its log entry, and its answer back.
 //!
-//! TLS protects a transfer on the wire, and the entry's own code protects it once it is encoded. In
+//! TLS protects a call on the wire, and the entry's own code protects it once it is encoded. In
 //! between it waits in the queues of up to two machines. A bit that flipped there would make every
-//! replica move the wrong money, and agree on it.
+//! replica move the wrong money, and agree on it. One that flipped on the way back would be a wrong answer.
 
 use std::iter::Sum;
-use std::ops::{Add, AddAssign};
+use std::ops::{Add, AddAssign, Deref, Sub};
 
 use ledger::{ArchiveOffset, Command, PaymentStep, StepRequest, Transfer};
 use serde::{Deserialize, Serialize};
-use service::{Call, PaymentCall};
+use service::Call;
 
 /// The check value of several things is the sum of theirs, so batches can be split and joined.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -18,11 +18,8 @@ pub struct CheckValue(#[serde(with = "postcard::fixint::le")] u64);
 impl CheckValue {
     pub fn of_call(call: &Call) -> Self {
         match call {
-            Call::Signed(signed) => Self::of_call(&signed.1),
-            Call::Payment(call) if let PaymentCall::Begin(step) = &**call => Self::of_step(step),
-            Call::Payment(step) => Self::of_encoded(step),
-            Call::PaymentChain(chain) => chain.transfers().iter().map(Self::of_step).sum(),
-            _ => Self::of(call.transfers()),
+            Call::Transfer(_) | Call::Chain(_) => Self::of(call.transfers()),
+            _ => Self::of_encoded(call),
         }
     }
 
@@ -45,7 +42,8 @@ impl CheckValue {
             }
             ledger::PaymentRequest::Step(it) => Self::of_request(it),
         });
-        requests.chain(commands.iter().map(Self::of_order)).sum()
+        let others = commands.iter().filter(|it| it.payment().is_none()).map(Self::of_encoded);
+        requests.chain(others).chain(commands.iter().map(Self::of_order)).sum()
     }
 
     /// Covers how a command depends on those before it. Without that, a transfer could overtake another,
@@ -69,8 +67,8 @@ impl CheckValue {
         Self::of_step(step).absent_below(*absent_below) + basis
     }
 
-    fn of_encoded(value: &impl Serialize) -> Self {
-        Self::mix([ledger::crc_of_encoded(value).into()])
+    pub(crate) fn of_encoded(value: &impl Serialize) -> Self {
+        Self(ledger::check_value_of(value))
     }
 
     /// Each step is a bijection, so a change to any one word always changes the result.
@@ -81,11 +79,66 @@ impl CheckValue {
     }
 }
 
+/// A value that waits in this node's memory. It cannot be read without being compared with its check value,
+/// and a mismatch stops the process.
+#[derive(Clone, Copy, Debug)]
+pub struct Sealed<T> {
+    value: T,
+    check: CheckValue,
+}
+
+impl<T: Serialize> Sealed<T> {
+    pub fn open(self) -> T {
+        self.check();
+        self.value
+    }
+
+    /// For a choice that a corrupt value cannot make harmful, because the value is opened later.
+    pub fn unchecked(&self) -> &T {
+        &self.value
+    }
+
+    fn check(&self) {
+        assert!(
+            self.check == CheckValue::of_encoded(&self.value),
+            "this node's memory is corrupt; see \"When a node halts\" in docs/runbook.md"
+        );
+    }
+
+    #[cfg(test)]
+    pub(crate) fn corrupt(&mut self) -> &mut T {
+        &mut self.value
+    }
+}
+
+impl<T: Serialize> From<T> for Sealed<T> {
+    fn from(value: T) -> Self {
+        Self { check: CheckValue::of_encoded(&value), value }
+    }
+}
+
+impl<T: Serialize> Deref for Sealed<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.check();
+        &self.value
+    }
+}
+
 impl Add for CheckValue {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
         Self(self.0.wrapping_add(other.0))
+    }
+}
+
+impl Sub for CheckValue {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0.wrapping_sub(other.0))
     }
 }
 
@@ -105,7 +158,8 @@ impl Sum for CheckValue {
 mod tests {
     use std::collections::BTreeSet;
 
-    use ledger::{CallRef, Request, TransferId};
+    use ledger::{AdminAction, AdminOp, CallRef, Change, Request, TransferId};
+    use service::Reply;
 
     use super::*;
 
@@ -123,6 +177,25 @@ mod tests {
             corrupt[bit / 64] ^= 1 << (bit % 64);
             assert_ne!(of(corrupt), of(words), "bit {bit}");
         }
+    }
+
+    #[test]
+    fn a_funding_of_another_amount_has_another_check_value_as_a_call_and_as_a_command() {
+        let [one, other] = [5_u64, 7].map(|amount| {
+            let funding = Change::Fund(1.try_into().unwrap(), amount.try_into().unwrap());
+            let op = Box::new(AdminOp::new(TransferId(1), AdminAction::Change(funding)));
+            let command = Command::LookedUpOp(CallRef(0), op.clone(), ArchiveOffset(0));
+            (CheckValue::of_call(&Call::AdminOp(op)), CheckValue::of_commands(&[command]))
+        });
+        assert!(one.0 != other.0 && one.1 != other.1);
+    }
+
+    #[test]
+    #[should_panic(expected = "this node's memory is corrupt")]
+    fn a_reply_that_has_changed_while_it_waited_is_not_given() {
+        let mut reply = Sealed::from(Reply::Changed { refusal: None, replayed: false });
+        *reply.corrupt() = Reply::Changed { refusal: None, replayed: true };
+        reply.open();
     }
 
     /// An ordered transfer that became a plain one would be declined, as its account is in another partition.

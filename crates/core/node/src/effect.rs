@@ -4,8 +4,8 @@ use ledger::{Divergence, Executor, PartitionId, VerifyImage};
 use replication::NodeId;
 use service::Reply;
 
-use crate::Message;
 use crate::disk::Job;
+use crate::{Message, Sealed};
 
 /// Identifies a call. Whoever submits the call chooses it, and uses it to match the reply.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -13,7 +13,7 @@ pub struct CallId(pub u64);
 
 #[derive(Debug)]
 pub enum Effect {
-    Reply(CallId, Reply),
+    Reply(CallId, Sealed<Reply>),
     Send(NodeId, Message),
     Disk(Job),
     /// A partition's state that is no longer needed. Drop it on another thread, because freeing it
@@ -24,6 +24,12 @@ pub enum Effect {
     /// This node's replica of the partition may have computed a wrong result. Stop the process, and
     /// do not use the node again. A restart executes the log afresh from the last checkpoint.
     Halt(PartitionId, Divergence),
+}
+
+impl Effect {
+    pub(crate) fn reply(call: CallId, reply: Reply) -> Self {
+        Self::Reply(call, reply.into())
+    }
 }
 
 // A call is moved in these two many times. The compiler moves a larger value by calling `memcpy`.

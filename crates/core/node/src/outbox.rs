@@ -126,7 +126,8 @@ impl Outbox {
 
     /// Adds a command to this poll's batch for the partition's log.
     pub fn log(&mut self, partition: PartitionId, command: Command) {
-        self.log_checked(partition, command, CheckValue::default());
+        let check = CheckValue::of_commands(std::slice::from_ref(&command));
+        self.log_checked(partition, command, check);
     }
 
     /// The same for a transfer, with the check value that has followed it since it arrived.
@@ -219,13 +220,18 @@ impl Outbox {
         let other = (source.0 % (1 + further.len())).checked_sub(1).map(|it| further[it]);
         if let Some(replica) = other.or(self.nearest[partition.index()]).or(self.leader(partition))
         {
-            self.send_query(replica, QueryMessage::Request(partition, request));
+            self.send_query(replica, QueryMessage::request(partition, request));
         }
+    }
+
+    /// Passes on a request that this node's replica cannot answer.
+    pub fn forward(&mut self, to: NodeId, partition: PartitionId, request: Request) {
+        self.send(to, QueryMessage::request(partition, request).into());
     }
 
     /// Sends the response to the gateway that `origin` names.
     pub fn respond(&mut self, origin: CallRef, response: Response) {
-        self.send_query(gateway_of(origin), QueryMessage::Response(origin, response));
+        self.send_query(gateway_of(origin), QueryMessage::response(origin, response));
     }
 
     #[inline]

@@ -10,6 +10,7 @@ use ledger::{
     AccountId, AdminAction, AdminOp, Attribution, Change, FollowUp, OpenedSums, Opening, Payment,
     PaymentStep, ProposalQuery, ProposalStep, ReasonCode, StepAction, TransferId,
 };
+use serde::Serialize;
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
@@ -25,7 +26,7 @@ pub const PROPOSAL_SECONDS_MAX: u32 = 7 * PROPOSAL_SECONDS;
 
 const DIGEST_WORDS: &str = ", whose rows have the SHA-256 ";
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub enum ProposalCall {
     /// The node that takes the call fills in who asked, and when.
     Step(Attribution, ProposalStep),

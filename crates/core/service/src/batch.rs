@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use ledger::{PaymentStep, Transfer};
+use serde::Serialize;
 
 /// Transfers that a client sends together. Each has its own outcome.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub struct Batch<T = Transfer> {
     pub transfers: Vec<T>,
     /// Whether the transfers take effect as if they had been sent one after another. Otherwise they
@@ -19,7 +20,7 @@ pub struct Batch<T = Transfer> {
 /// Plain transfers may debit several accounts, which pays only from rules 3. The reply to such a chain may
 /// cover only its start: it ends before the first further account that is not known to be the caller's.
 /// The rest has then not been logged.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub struct Chain<T = Transfer>(Vec<T>);
 
 impl<T: Copy + Into<PaymentStep>> Chain<T> {

@@ -4,11 +4,13 @@ use std::fmt;
 use std::sync::Arc;
 
 use ledger::{KeySerial, Voter};
+use serde::Serialize;
 
 /// The caller's key, and the revocations that its node knew when the call arrived.
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub struct Credential {
     pub key: KeySerial,
+    #[serde(skip)]
     is_revoked: Arc<dyn Fn(&Voter) -> bool + Send + Sync>,
 }
 

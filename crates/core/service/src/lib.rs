@@ -79,8 +79,8 @@ impl Caller {
     }
 }
 
-/// A request from a member or an operator.
-#[derive(Clone, Debug, Eq, PartialEq)]
+/// A request from a member or an operator. Calls and replies are serialized only for their check values.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub enum Call {
     /// Moves money between two accounts. It is idempotent: a transfer ID takes effect at most once.
     Transfer(Transfer),
@@ -103,7 +103,7 @@ pub enum Call {
     OpenAccounts(Vec<Opening>, OpeningBatch),
     Status,
     /// Adds, replaces or removes a machine. It is for operators only, and is idempotent.
-    ChangeMachines(Box<MachineChange>),
+    ChangeMachines(#[serde(skip)] Box<MachineChange>),
     /// Takes a cut-off, or changes an account or a member. It is for operators only, and is
     /// idempotent.
     AdminOp(Box<AdminOp>),
@@ -249,7 +249,7 @@ impl Call {
 }
 
 /// Every call gets exactly one reply, within a bounded time. [`Self::finality`] says which are final.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub enum Reply {
     /// The transfer's final outcome and its settlement time. `replayed` is true if an earlier call
     /// had caused it.
@@ -278,9 +278,9 @@ pub enum Reply {
     BadCursor(BadCursor),
     /// One result for each opening, in order.
     Opened(Vec<OpeningResult>),
-    Status(Box<Status>),
+    Status(#[serde(skip)] Box<Status>),
     /// The change to the machines has been made, and this status shows it.
-    MachinesChanged(Box<Status>),
+    MachinesChanged(#[serde(skip)] Box<Status>),
     /// The change to the machines was refused. The text says why, and what to do.
     MachinesRefused(Box<str>),
     /// The final outcome of a change to an account or a member. It was made unless there is a

@@ -1,12 +1,13 @@
 //! What a member can ask about its own accounts, and do to them without an operator.
 
 use ledger::{AccountId, AccountReport, Decline, LivePosition, Quota, TimeSpan, Timestamp};
+use serde::Serialize;
 
 use crate::{Cursor, Reply};
 
 /// Each is idempotent, and an operator may make it for any member. A `limit` is from 1 to
 /// [`PAGE_MAX`](crate::PAGE_MAX).
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub enum MemberCall {
     /// The sums over its accounts, at one instant during the call.
     Position,
@@ -29,7 +30,7 @@ pub enum MemberCall {
     Unblock(AccountId, u32),
 }
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub enum MemberReply {
     Position(LivePosition, Timestamp),
     Accounts(AccountList),
@@ -50,7 +51,7 @@ impl From<MemberReply> for Reply {
 }
 
 /// A page of a member's accounts, in no useful order. A page may be short before the last.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub struct AccountList {
     pub accounts: Vec<AccountReport>,
     pub next: Option<Cursor>,
@@ -58,7 +59,7 @@ pub struct AccountList {
 }
 
 /// A page of a member's declines, oldest first. A page may be short before the last.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub struct DeclineList {
     pub declines: Vec<Decline>,
     pub next: Option<Cursor>,
@@ -68,7 +69,7 @@ pub struct DeclineList {
     pub is_final: bool,
 }
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub enum OwnRefusal {
     AccountTaken,
     MemberSuspended,

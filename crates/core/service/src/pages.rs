@@ -1,16 +1,17 @@
 //! Paginated reads of postings: a member's feed, and an account's statement.
 
 use ledger::{AccountId, CutoffNumber, Line, MemberId, Notice, Period, Rest, TimeSpan};
+use serde::Serialize;
 
 /// The most postings in a page.
 pub const PAGE_MAX: u16 = 1_000;
 
 /// An opaque token that says where the next page starts. Any node accepts it, and only nodes can
 /// create one. An empty cursor means the beginning.
-#[derive(Clone, Debug, Default, Eq, PartialEq)]
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]
 pub struct Cursor(pub String);
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub struct FeedQuery {
     pub member: MemberId,
     pub after: Cursor,
@@ -19,7 +20,7 @@ pub struct FeedQuery {
 }
 
 /// Each account's postings come in order. There is no order between accounts.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub struct FeedPage {
     /// The holds that have opened, or have ended without a posting. Read them before the postings.
     pub notices: Vec<Notice>,
@@ -32,7 +33,7 @@ pub struct FeedPage {
     pub complete_through: CutoffNumber,
 }
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub struct StatementQuery {
     pub account: AccountId,
     pub period: Period,
@@ -44,7 +45,7 @@ pub struct StatementQuery {
 
 /// A page of postings, newest first. A page can be empty before the end of the statement, while the
 /// scan skips postings that are later than the period.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub struct StatementPage {
     pub postings: Vec<Line>,
     pub rest: Rest<Cursor>,
@@ -52,7 +53,7 @@ pub struct StatementPage {
     pub is_final: bool,
 }
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub enum BadCursor {
     /// This ledger did not issue the cursor for this query.
     Invalid,

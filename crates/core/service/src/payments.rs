@@ -35,7 +35,7 @@ impl From<PaymentCall> for Call {
     }
 }
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub enum PaymentReply {
     /// The step's final outcome. `replayed` is false only for the call that caused it, so it is always
     /// true for an expiry.
@@ -73,7 +73,7 @@ impl From<&StepDecision> for StepResult {
     }
 }
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub enum StepKind {
     Pay,
     Hold,
@@ -97,7 +97,7 @@ impl From<StepAction> for StepKind {
 }
 
 /// A payment's terms, and those of its steps that the caller may see.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub struct PaymentHistory {
     pub terms: PaymentStep,
     /// In the order of their numbers, beginning with step 0.

@@ -9,7 +9,7 @@ use api::Responder;
 use config::Policy;
 use ledger::Timestamp;
 use node::disk::{Done, Job, Lookup, LookupResult};
-use node::{CallId, CheckValue, Effect, ExecutionStage, FullQueues, Input, Scope, Time};
+use node::{CallId, CheckValue, Effect, ExecutionStage, FullQueues, Input, Scope, Sealed, Time};
 use service::{Call, Caller, Reply, RetryReason};
 use slab::Slab;
 use store::Store;
@@ -185,19 +185,21 @@ impl ExecutionLoop {
     /// Returns the lookups that were answered at once.
     fn carry_out(
         &mut self,
-        replies: &mut Vec<(Responder, Reply)>,
+        replies: &mut Vec<(Responder, Sealed<Reply>)>,
     ) -> Result<Vec<(Lookup, LookupResult)>> {
         let (mut findings, patience) = (Vec::new(), self.stage.tuning().disk_patience());
         replies.reserve(self.effects.iter().filter(|it| matches!(it, Effect::Reply(..))).count());
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Reply(id, mut reply) => {
-                    if let Reply::Status(status) = &mut reply {
-                        self.peers.0.releases.add_to(status);
-                        self.peers.0.contact.add_to(status);
-                        self.superseded.iter().for_each(|it| it.add_to(status));
+                    if let Reply::Status(status) = reply.unchecked() {
+                        let mut status = status.clone();
+                        self.peers.0.releases.add_to(&mut status);
+                        self.peers.0.contact.add_to(&mut status);
+                        self.superseded.iter().for_each(|it| it.add_to(&mut status));
+                        reply = Reply::Status(status).into();
                     } else if self.superseded.is_some() {
-                        reply = Reply::Retry(RetryReason::OutcomeUnknown);
+                        reply = Reply::Retry(RetryReason::OutcomeUnknown).into();
                     }
                     replies.push((self.responders.remove(id.0 as usize), reply));
                 }

@@ -304,6 +304,7 @@ impl Checksum {
         self.0
     }
 
+    #[inline]
     pub fn with(self, word: u64) -> Self {
         Self((self.0 ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29).wrapping_add(1))
     }

@@ -16,6 +16,7 @@ use self::encoder::{MORE, gather};
 pub(crate) use self::encoder::{Sink, encode};
 pub(crate) use self::frame::{FRAME_ROOM, Frame};
 pub(crate) use self::rows::Rows;
+use crate::commit::message::Checksum;
 
 /// Bytes that are intact, and that this release cannot read. They are not damage: another release
 /// wrote them, and its copies on the other nodes are no different. Nothing may move or replace them.
@@ -125,8 +126,37 @@ impl<'a> Decoder<'a> {
 }
 
 /// The CRC-32 of a value's encoding, which must be shorter than 256 bytes. It allocates nothing.
-pub fn crc_of_encoded(value: &impl Serialize) -> u32 {
+#[cfg(test)]
+pub(crate) fn crc_of_encoded(value: &impl Serialize) -> u32 {
     with_frame(|frame| encode(value, frame), crc32fast::hash)
+}
+
+/// A check value of all that is encoded of a value of any size. It is never stored.
+#[inline]
+pub fn check_value_of(value: &(impl Serialize + ?Sized)) -> u64 {
+    let mut words = Words(Checksum::default());
+    encode(value, &mut words);
+    words.0.0
+}
+
+/// Takes each number whole, so a flipped bit changes one word, and with it always the result.
+struct Words(Checksum);
+
+impl Sink for Words {
+    #[inline(always)]
+    fn byte(&mut self, byte: u8) {
+        self.number(byte.into());
+    }
+
+    #[inline(always)]
+    fn word(&mut self, word: u64, _: usize) {
+        self.number(word);
+    }
+
+    #[inline(always)]
+    fn number(&mut self, number: u64) {
+        self.0 = self.0.with(number);
+    }
 }
 
 /// Gives `read` the bytes that `write` makes, which must be fewer than 256.

@@ -51,7 +51,7 @@ impl Reference {
 }
 
 impl PaymentStep {
-    /// The same as [`crc_of_encoded`](crate::crc_of_encoded), but faster.
+    /// The CRC of its encoding.
     pub fn crc(&self) -> u32 {
         with_frame(|frame| self.write(frame), crc32fast::hash)
     }
@@ -231,7 +231,7 @@ mod tests {
     use crate::model::new_records::NewRecords;
     use crate::{
         ArchiveBatch, Balance, CutoffNumber, DeclineReason, FeedChecksum, Posting, Record,
-        ReturnId, ReturnLabel, crc_of_encoded,
+        ReturnId, ReturnLabel, encoding::crc_of_encoded,
     };
 
     /// Every kind of step, with numbers and references of every length.

@@ -49,6 +49,11 @@ impl Preparation {
         Self { id, follow_up, earlier: None }
     }
 
+    /// What it was made from.
+    pub fn asked(&self) -> (TransferId, FollowUp) {
+        (self.id, self.follow_up)
+    }
+
     pub fn wanted(&self) -> StepKey {
         let number = self.earlier.map_or(0, |(earlier, _)| earlier.next_number());
         StepKey { id: self.id, number }

@@ -50,10 +50,10 @@ impl ExecutionStage {
                 }
                 News::Hold(partition) => self.outbox.disk(Job::Hold(partition)),
                 News::Release(partition) => self.leaving.push(partition),
-                News::Reply(call, reply) => self.outbox.effects.push(Effect::Reply(call, reply)),
+                News::Reply(call, reply) => self.outbox.effects.push(Effect::reply(call, reply)),
                 News::Overview(call, overview, reply) => {
                     let status = self.status(*overview, self.replicator.topology());
-                    self.outbox.effects.push(Effect::Reply(call, reply(status.into())));
+                    self.outbox.effects.push(Effect::reply(call, reply(status.into())));
                 }
             }
         }
@@ -66,7 +66,7 @@ impl ExecutionStage {
         deferred.retain(|(arrived, input)| match input {
             Input::Call(id, ..) if outbox.now >= *arrived + deadline => {
                 let refusal = Reply::Retry(RetryReason::Overloaded);
-                outbox.effects.push(Effect::Reply(*id, refusal));
+                outbox.effects.push(Effect::reply(*id, refusal));
                 false
             }
             _ => true,
@@ -98,7 +98,7 @@ impl ExecutionStage {
             deferred.retain(|(_, input)| match *input {
                 Input::Call(id, ..) if calls.binary_search_by_key(&id.0, |it| it.0).is_ok() => {
                     let reply = Reply::Retry(RetryReason::OutcomeUnknown);
-                    self.outbox.effects.push(Effect::Reply(id, reply));
+                    self.outbox.effects.push(Effect::reply(id, reply));
                     false
                 }
                 _ => true,
@@ -126,7 +126,7 @@ impl ExecutionStage {
                 Reply::Retry(RetryReason::Draining)
             }
             _ if CheckValue::of_call(&call) != check => {
-                tracing::warn!("refused a corrupt transfer; check this machine's memory");
+                tracing::warn!("refused a corrupt call; check this machine's memory");
                 Reply::Retry(RetryReason::OutcomeUnknown)
             }
             call => {
@@ -138,7 +138,7 @@ impl ExecutionStage {
                 return gateway.call(id, caller, call, round, config, outbox);
             }
         };
-        self.outbox.effects.push(Effect::Reply(id, reply));
+        self.outbox.effects.push(Effect::reply(id, reply));
     }
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
@@ -153,7 +153,11 @@ impl ExecutionStage {
             },
             // They are taken in the poll, where their cache misses overlap.
             Message::Queries(messages) => outbox.local.extend(messages.into_iter().map(Into::into)),
-            Message::Request(partition, request) => {
+            // The machine that is at fault may be the other one, so this one does not halt.
+            _ if message.is_corrupt_query() => {
+                tracing::warn!("dropped a corrupt request or response; check the machines' memory")
+            }
+            Message::Request(partition, request, _) => {
                 let Some(replica) = replicas.get_mut(&partition) else { return };
                 // A scan that met the archive's gap would fail, and cost its call a resend.
                 if request.query.is_scan()
@@ -161,7 +165,7 @@ impl ExecutionStage {
                     && let Some(next) =
                         next_replica(replicator, partition, request.origin, outbox.me)
                 {
-                    return outbox.send(next, Message::Request(partition, request));
+                    return outbox.forward(next, partition, request);
                 }
                 replica.receive_request(request, outbox);
             }
@@ -180,10 +184,10 @@ impl ExecutionStage {
                 self.clocks.receive(from, clock, outbox.now);
                 self.receive_progress(from, *progress)
             }
-            Message::Response(barrier, Response::Barrier(epoch)) => {
+            Message::Response(barrier, Response::Barrier(epoch), _) => {
                 outbox.barrier_committed(barrier, epoch)
             }
-            Message::Response(origin, response) => {
+            Message::Response(origin, response, _) => {
                 self.gateway.on_response(origin, response, outbox)
             }
             Message::DiskSpace(it) => self.reserve.heard(from, it, replicator.topology(), outbox),

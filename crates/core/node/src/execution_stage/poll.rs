@@ -235,7 +235,7 @@ impl ExecutionStage {
     /// Lets the cache misses of this node's requests to its own replicas overlap.
     fn prefetch(&self, len: usize) {
         let requests = self.outbox.local.iter().take(len).filter_map(|message| match message {
-            Message::Request(partition, request) => Some((*partition, &request.query)),
+            Message::Request(partition, request, _) => Some((*partition, &request.query)),
             _ => None,
         });
         let mut requests: SmallVec<[_; 64]> = requests.collect();

@@ -5,15 +5,17 @@ use ledger::{
     AdminOp, AdminOutcome, ArchiveOffset, AuditLog, AuditRequest, CallRef, Command, CutoffNumber,
     Epoch, Note, RecentOutcome, ScanResult, StepKey,
 };
+use serde::Serialize;
 use service::{AUDIT_PAGE_MAX, Caller, Reply, RetryReason};
 
+use crate::Sealed;
 use crate::message::{Query, Request, Response};
 use crate::outbox::{Outbox, Source};
 
 pub(super) enum AdminTask {
     /// Like a transfer, it is looked up before it is logged.
     Write {
-        what: Write,
+        what: Sealed<Write>,
         /// The latest epoch in which it has stayed undecided.
         undecided_in: Option<Epoch>,
         awaits_lookup: bool,
@@ -26,6 +28,7 @@ pub(super) enum AdminTask {
     },
 }
 
+#[derive(Serialize)]
 pub(super) enum Write {
     Op(Box<AdminOp>),
     UnreservedFunding(Box<AdminOp>),
@@ -33,6 +36,10 @@ pub(super) enum Write {
 }
 
 impl Write {
+    pub fn is_unreserved_funding(&self) -> bool {
+        matches!(self, Self::UnreservedFunding(_))
+    }
+
     fn key(&self) -> StepKey {
         match self {
             Self::Op(op) | Self::UnreservedFunding(op) => StepKey::of_admin_op(op.id),
@@ -51,7 +58,7 @@ impl Write {
 
 impl AdminTask {
     pub fn write(what: Write) -> Self {
-        Self::Write { what, undecided_in: None, awaits_lookup: false }
+        Self::Write { what: what.into(), undecided_in: None, awaits_lookup: false }
     }
 
     pub fn cutoff(number: Option<CutoffNumber>, caller: Caller) -> Self {
@@ -114,7 +121,7 @@ impl AdminTask {
             }
             (Self::Write { what, .. }, Response::AdminOpFinished(finished, report)) => {
                 let RecentOutcome { outcome, origin: first_call } = *finished;
-                let (Write::Op(op) | Write::UnreservedFunding(op)) = what else {
+                let (Write::Op(op) | Write::UnreservedFunding(op)) = &**what else {
                     return Some(Reply::Noted);
                 };
                 match (outcome, report) {

@@ -14,6 +14,7 @@ use service::{Caller, Reply};
 
 use super::admin::{AdminTask, Write};
 use super::transfer::TransferTask;
+use crate::Sealed;
 use crate::message::{Query, Response};
 use crate::outbox::Outbox;
 
@@ -22,7 +23,7 @@ pub(super) struct FundingTask {
     question: Option<Query>,
     reservation: Option<TransferTask>,
     funding: AdminTask,
-    op: Box<AdminOp>,
+    op: Sealed<Box<AdminOp>>,
     placement: Placement,
 }
 
@@ -33,7 +34,7 @@ impl FundingTask {
             question: Some(Query::AdminOp(StepKey::of_admin_op(op.id))),
             reservation: Some(TransferTask::new(&reservation, Caller::Operator, placement)),
             funding: AdminTask::write(Write::Op(op.clone())),
-            op,
+            op: op.into(),
             placement: *placement,
         }
     }
@@ -60,10 +61,10 @@ impl FundingTask {
     ) -> Option<Reply> {
         let is_last_round = self.question.is_none() && self.reservation.is_none();
         let is_unreserved =
-            matches!(self.funding, AdminTask::Write { what: Write::UnreservedFunding(_), .. });
+            matches!(&self.funding, AdminTask::Write { what, .. } if what.is_unreserved_funding());
         match response {
             Response::AdminOpUndecided(_) if is_unreserved => {
-                *self = Self::new(self.op.clone(), &self.placement);
+                *self = Self::new(self.op.clone().open(), &self.placement);
             }
             _ if is_last_round || matches!(response, Response::AdminOpFinished(..)) => {
                 return self.funding.on_response(response, origin, outbox);
@@ -71,7 +72,8 @@ impl FundingTask {
             Response::AdminOpUnknown(rules, _) => {
                 self.question.take()?;
                 if self.reservation.take_if(|_| rules < Rules::V2).is_some() {
-                    self.funding = AdminTask::write(Write::UnreservedFunding(self.op.clone()));
+                    self.funding =
+                        AdminTask::write(Write::UnreservedFunding(self.op.clone().open()));
                 }
             }
             response => match self.reservation.as_mut()?.on_response(response, origin, outbox)? {

@@ -7,7 +7,7 @@
 use service::{Reply, RetryReason};
 
 use crate::handover::Round;
-use crate::{CallId, Effect, Time};
+use crate::{CallId, Effect, Sealed, Time};
 
 #[derive(Default)]
 pub(super) struct HeldReplies {
@@ -18,7 +18,7 @@ pub(super) struct HeldReplies {
 
 struct Held {
     call: CallId,
-    reply: Reply,
+    reply: Sealed<Reply>,
     round: Round,
     arrived: Time,
 }
@@ -37,9 +37,9 @@ impl HeldReplies {
         effects: &mut Vec<Effect>,
     ) {
         if round <= self.confirmed || matches!(reply, Reply::Retry(_)) {
-            effects.push(Effect::Reply(call, reply));
+            effects.push(Effect::reply(call, reply));
         } else {
-            self.held.push(Held { call, reply, round, arrived });
+            self.held.push(Held { call, reply: reply.into(), round, arrived });
         }
     }
 
@@ -54,6 +54,6 @@ impl HeldReplies {
     pub fn expire(&mut self, through: Time, effects: &mut Vec<Effect>) {
         let expired = self.held.extract_if(.., |it| it.arrived <= through);
         let unknown = || Reply::Retry(RetryReason::OutcomeUnknown);
-        effects.extend(expired.map(|it| Effect::Reply(it.call, unknown())));
+        effects.extend(expired.map(|it| Effect::reply(it.call, unknown())));
     }
 }

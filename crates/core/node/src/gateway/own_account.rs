@@ -12,12 +12,12 @@ use ledger::{
 };
 use service::{MemberReply, OwnRefusal, Reply, RetryReason};
 
+use crate::Sealed;
 use crate::outbox::Outbox;
 
 pub(super) struct OwnAccountTask {
     pub partition: PartitionId,
-    member: MemberId,
-    account: AccountId,
+    asked: Sealed<(MemberId, AccountId)>,
     /// The revision to be made, or `None` for an opening.
     revision: Option<u32>,
     /// Whether the account is to be blocked whatever its revision.
@@ -29,22 +29,40 @@ pub(super) struct OwnAccountTask {
 impl OwnAccountTask {
     pub fn open(member: MemberId, account: AccountId) -> Self {
         let partition = AuditLog::ADMIN_PARTITION;
-        Self { partition, member, account, revision: None, blocks_anyway: false, renews: false }
+        Self {
+            partition,
+            asked: (member, account).into(),
+            revision: None,
+            blocks_anyway: false,
+            renews: false,
+        }
     }
 
     pub fn block(member: MemberId, account: AccountId, seen: Option<u32>, at: &Placement) -> Self {
         let (partition, blocks_anyway) = (at.of_account(account), seen.is_none());
         let (revision, renews) = seen.map_or((0, false), |seen| next_revision(seen, true));
-        Self { partition, member, account, revision: Some(revision), blocks_anyway, renews }
+        Self {
+            partition,
+            asked: (member, account).into(),
+            revision: Some(revision),
+            blocks_anyway,
+            renews,
+        }
     }
 
     pub fn unblock(member: MemberId, account: AccountId, seen: u32, at: &Placement) -> Self {
         let (partition, (revision, renews)) = (at.of_account(account), next_revision(seen, false));
-        Self { partition, member, account, revision: Some(revision), blocks_anyway: false, renews }
+        Self {
+            partition,
+            asked: (member, account).into(),
+            revision: Some(revision),
+            blocks_anyway: false,
+            renews,
+        }
     }
 
     pub fn start(&self, origin: CallRef, outbox: &mut Outbox) {
-        let Self { partition, member, account, .. } = *self;
+        let (partition, (member, account)) = (self.partition, *self.asked);
         let command = match self.revision {
             None => Command::OpenOwn(origin, OwnOpening { member, account }),
             Some(revision) if self.renews => {

@@ -13,11 +13,12 @@ use ledger::{
 };
 use service::{Credential, ProposalCall, Reply, accounts_of_act};
 
+use crate::Sealed;
 use crate::message::{Query, Response};
 use crate::outbox::Outbox;
 
 pub(super) struct ProposalTask {
-    call: ProposalCall,
+    call: Sealed<ProposalCall>,
     credential: Credential,
     /// The accounts that are not yet known to exist.
     unchecked: BTreeMap<PartitionId, BTreeSet<AccountId>>,
@@ -39,12 +40,12 @@ impl ProposalTask {
                 unchecked.entry(placement.of_account(account)).or_default().insert(account);
             }
         }
-        Self { call, credential, unchecked, voters: Voters::Awaited }
+        Self { call: call.into(), credential, unchecked, voters: Voters::Awaited }
     }
 
     /// The length of its acts.
     pub fn len_in_bytes(&self) -> usize {
-        match &self.call {
+        match &*self.call {
             ProposalCall::Step(_, step) => step.len_in_bytes(),
             ProposalCall::Read(_) => 0,
         }
@@ -72,7 +73,7 @@ impl ProposalTask {
             Voters::Revoked(voters) => Some(voters.clone()),
         };
         let partition = AuditLog::ADMIN_PARTITION;
-        match (self.call.clone(), revoked) {
+        match (self.call.clone().open(), revoked) {
             (ProposalCall::Step(by, step), Some(revoked)) => {
                 let step = KeyedStep { by, key: self.credential.key, step, revoked };
                 outbox.log(partition, Command::KeyedProposal(origin, step.into()))

@@ -15,13 +15,13 @@ use ledger::{
 use service::{Caller, PaymentReply, Reply, RetryReason};
 
 use super::transfer::may_debit;
-use crate::CheckValue;
+use crate::Sealed;
 use crate::message::{Finding, Query, Request, Response, StepFinding};
 use crate::outbox::Outbox;
 
 pub(super) struct StepTask {
     /// What was asked for, and how far its lookups have come.
-    asked: Preparation,
+    asked: Sealed<(TransferId, FollowUp)>,
     goal: Preparation,
     stage: Stage,
     caller: Caller,
@@ -46,7 +46,7 @@ impl StepTask {
     pub fn new(id: TransferId, follow_up: FollowUp, caller: Caller, placement: Placement) -> Self {
         let goal = Preparation::new(id, follow_up);
         Self {
-            asked: goal,
+            asked: (id, follow_up).into(),
             goal,
             stage: Stage::LookingUp,
             caller,
@@ -110,7 +110,8 @@ impl StepTask {
             }
             // The step was logged after the call arrived, so its epoch serves as a barrier's would.
             Response::Undecided(_, epoch) if Some(epoch) > self.fresh_after => {
-                (self.goal, self.fresh_after) = (self.asked, Some(epoch));
+                let (id, follow_up) = *self.asked;
+                (self.goal, self.fresh_after) = (Preparation::new(id, follow_up), Some(epoch));
                 self.look_up(origin, outbox);
             }
             response => self.take_finding(*response.into_finding()?, origin, outbox),
@@ -118,6 +119,8 @@ impl StepTask {
         // Only the answer that there is no such payment needs no rights.
         let Stage::Ready(next) = &self.stage else { return None };
         match **next {
+            // A bit has flipped, so the call is left to time out.
+            _ if self.goal.asked() != *self.asked => None,
             _ if !self.is_permitted && self.account.is_some() => None,
             Err(ref reply) => Some(reply.clone()),
             Ok(ref it)
@@ -126,13 +129,8 @@ impl StepTask {
                 Some(Reply::Retry(RetryReason::ClocksInDoubt))
             }
             Ok(request) => {
-                let command = request.into_command(false);
-                let check = CheckValue::of_commands(std::slice::from_ref(&command));
-                outbox.log_checked(
-                    self.placement.of_account(request.step.payment.debit),
-                    command,
-                    check,
-                );
+                let payers = self.placement.of_account(request.step.payment.debit);
+                outbox.log(payers, request.into_command(false));
                 (self.stage, self.has_logged) = (Stage::Logged, true);
                 None
             }

@@ -17,9 +17,9 @@ use super::proposal::ProposalTask;
 use super::queries::{Accounts, Declines, Feed, HistoryQuery, Lookup, Statement};
 use super::step::StepTask;
 use super::transfer::TransferTask;
-use crate::Config;
 use crate::message::{Query, Response};
 use crate::outbox::Outbox;
+use crate::{Config, Sealed};
 
 /// This many account openings take about as much memory and work as one transfer.
 const OPENINGS_PER_WEIGHT: usize = 8;
@@ -43,7 +43,7 @@ pub(super) struct Cost {
 pub(super) enum Task {
     Transfer(TransferTask),
     Balance {
-        account: AccountId,
+        account: Sealed<AccountId>,
         partition: PartitionId,
     },
     Query(Box<dyn HistoryQuery>),
@@ -59,7 +59,7 @@ pub(super) enum Task {
     Funding(Box<FundingTask>),
     Step(Box<StepTask>),
     /// Any partition can log the question. Each member has its own, which spreads the load.
-    Position(MemberId, PartitionId),
+    Position(Sealed<MemberId>, PartitionId),
     OwnAccount(OwnAccountTask),
     Operator(Box<OperatorTask>),
     /// A task that must not start until these rules are known to be in force. The ledger would leave a
@@ -70,7 +70,7 @@ pub(super) enum Task {
 /// One partition's openings, and their indexes in the call.
 pub(super) struct Share {
     partition: PartitionId,
-    openings: Vec<Opening>,
+    openings: Sealed<Vec<Opening>>,
     places: Vec<usize>,
 }
 
@@ -109,9 +109,10 @@ impl Task {
             Call::Batch(_) | Call::PaymentBatch(_) => {
                 unreachable!("the API splits a batch into transfers and chains")
             }
-            Call::Balance(account) => {
-                Ok(Self::Balance { account, partition: placement.of_account(account) })
-            }
+            Call::Balance(account) => Ok(Self::Balance {
+                account: account.into(),
+                partition: placement.of_account(account),
+            }),
             Call::Lookup(id) => Ok(Self::Query(Box::new(Lookup::new(id, caller, *placement)))),
             Call::Feed(query) => Ok(Self::Query(Box::new(Feed::new(query, caller, *placement)?))),
             Call::LiveFeed(query) => {
@@ -124,15 +125,16 @@ impl Task {
                 Err(Reply::Opened(Vec::new()))
             }
             Call::OpenAccounts(openings, batch) => {
-                let empty =
-                    |partition| Share { partition, openings: Vec::new(), places: Vec::new() };
-                let mut shares: Vec<_> = placement.all().map(empty).collect();
-                for (place, &opening) in openings.iter().enumerate() {
-                    let share = &mut shares[placement.of_account(opening.account).index()];
-                    share.openings.push(opening);
-                    share.places.push(place);
+                let mut places = vec![Vec::new(); placement.all().count()];
+                for (place, opening) in openings.iter().enumerate() {
+                    places[placement.of_account(opening.account).index()].push(place);
                 }
-                shares.retain(|share| !share.openings.is_empty());
+                let share = |(partition, places): (_, Vec<usize>)| {
+                    let openings = Vec::from_iter(places.iter().map(|&it| openings[it])).into();
+                    Share { partition, openings, places }
+                };
+                let shares =
+                    placement.all().zip(places).filter(|it| !it.1.is_empty()).map(share).collect();
                 Ok(Self::Open {
                     shares,
                     results: vec![OpeningResult::Conflict; openings.len()],
@@ -171,7 +173,7 @@ impl Task {
         let placement = &config.placement;
         Ok(match call {
             MemberCall::Position => {
-                Self::Position(member, PartitionId(member.get() % placement.partitions))
+                Self::Position(member.into(), PartitionId(member.get() % placement.partitions))
             }
             MemberCall::Accounts { after, limit } => {
                 Self::Query(Box::new(Accounts::new(member, &after, limit, config)?))
@@ -238,12 +240,12 @@ impl Task {
         match self {
             Self::Transfer(task) => task.start(origin, outbox),
             &mut Self::Balance { account, partition } => {
-                outbox.read(partition, origin, Query::Account(account))
+                outbox.read(partition, origin, Query::Account(*account))
             }
             Self::Query(query) => query.start(origin, outbox),
             Self::Open { shares, batch, .. } => {
                 for Share { partition, openings, .. } in shares {
-                    outbox.log(*partition, Command::Open(origin, openings.clone(), **batch));
+                    outbox.log(*partition, Command::Open(origin, openings.to_vec(), **batch));
                 }
             }
             Self::Admin(task) => task.start(origin, outbox),
@@ -251,7 +253,7 @@ impl Task {
             Self::Funding(task) => task.start(origin, outbox),
             Self::Step(task) => task.start(origin, outbox),
             &mut Self::Position(member, partition) => {
-                outbox.log(partition, Command::Position(origin, member))
+                outbox.log(partition, Command::Position(origin, *member))
             }
             Self::OwnAccount(task) => task.start(origin, outbox),
             Self::Operator(task) => task.start(origin, outbox),

@@ -51,8 +51,15 @@ impl Fixture {
             self.outbox.now += self.config.tuning.tick;
             self.gateway.tick(&self.config, &mut self.outbox);
         }
-        let reason =
-            |effect| if let Effect::Reply(_, Reply::Retry(it)) = effect { Some(it) } else { None };
+        let reason = |effect| {
+            if let Effect::Reply(_, reply) = effect
+                && let Reply::Retry(it) = *reply
+            {
+                Some(it)
+            } else {
+                None
+            }
+        };
         self.outbox.effects.drain(..).filter_map(reason).collect()
     }
 }
@@ -89,7 +96,7 @@ fn a_caller_whose_queue_stands_is_refused_at_once_and_another_is_not() {
         let call = Call::Balance(1.try_into().unwrap());
         gateway.call(CallId(99), caller, call, Round::default, config, outbox);
         let refusal = outbox.effects.pop();
-        matches!(refusal, Some(Effect::Reply(_, Reply::Retry(RetryReason::Overloaded))))
+        matches!(refusal, Some(Effect::Reply(_, it)) if *it == Reply::Retry(RetryReason::Overloaded))
     };
     let standing = Tuning::default().queue_standing();
     assert!(!is_refused_after(standing / 2, Caller::Operator));
@@ -315,7 +322,7 @@ impl ChainFixture {
         outbox.now += config.tuning.call_deadline;
         gateway.tick(&config, &mut outbox);
         let Some(Effect::Reply(_, reply)) = outbox.effects.pop() else { panic!("no reply") };
-        reply
+        reply.open()
     }
 }
 
@@ -397,7 +404,7 @@ fn a_transfer_that_was_logged_before_its_route_was_lost_has_an_unknown_outcome()
         gateway.leaders_changed(&[PartitionId(0)], outbox.now);
         gateway.start_waiting_calls(config, outbox);
         let Some(Effect::Reply(_, reply)) = outbox.effects.pop() else { panic!("no reply") };
-        reply
+        reply.open()
     };
     for (route, reason) in [
         (Route::NoQuorum, RetryReason::NoQuorum),
@@ -463,7 +470,7 @@ impl Fixture {
                     batch.retain(|it| !matches!(it, Command::Barrier(_)));
                     batches.extend((!batch.is_empty()).then_some(batch));
                 }
-                Effect::Reply(_, reply) => replies.push(reply),
+                Effect::Reply(_, reply) => replies.push(reply.open()),
                 _ => {}
             }
         }

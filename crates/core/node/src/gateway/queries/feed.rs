@@ -228,8 +228,11 @@ mod tests {
             let query = FeedQuery { member: 7.try_into().unwrap(), after: cursor, limit: 1 };
             let mut feed = Feed::new(query, Caller::Operator, placement).unwrap();
             feed.start(CallRef(0), &mut outbox);
-            let Some(Message::Request(partition, Request { query: Query::Feed(request, _), .. })) =
-                outbox.local.pop_front()
+            let Some(Message::Request(
+                partition,
+                Request { query: Query::Feed(request, _), .. },
+                _,
+            )) = outbox.local.pop_front()
             else {
                 panic!("the replica is asked")
             };
