@@ -22,8 +22,11 @@ have halted every follower at once.
 We did not build the other idea, in which a follower compares a committed receipt and takes a checkpoint. A power loss before that checkpoint would still halt the partition.
 
 A bit can also flip after the check, while the entry is on its way to the log. So the leader first gives the entry a CRC and two sums, which locate and repair any one corrupt byte, and every reader
-applies them. That covers the entry's transfers too. We did not have the voters refuse such an entry: the leader's own disk would keep it, and it could win each election with a log that nobody accepts.
-Damage to several bytes in that moment is detected and not repaired, so the replicas stop as they read the entry.
+applies them. That covers the entry's transfers too.
+
+Damage to several bytes cannot be repaired, and stopped every replica as it read the committed entry. A node now drops a packet with such an entry, so it never commits. A leader could then hold a log that nobody accepts, so a node
+halts rather than write or send one. If the entry was spoiled in the last moment before its disk, that one node may halt again when it next leads, and the runbook has it emptied.
+The scripts are `entry_that_is_spoiled_before_it_is_logged_halts_only_its_leader` and `entry_that_is_spoiled_on_its_way_to_a_follower_is_refused`. It costs a CRC each time that an entry is received, written or sent.
 
 ## Tests
 

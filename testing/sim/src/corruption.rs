@@ -31,6 +31,11 @@ pub enum Memory {
     WasSentWrongVerdict,
 }
 
+pub enum Extent {
+    OneBit,
+    SeveralBytes,
+}
+
 impl World<'_> {
     pub fn flip_stored_balance(&mut self, node: NodeId, account: AccountId) {
         say!(self, Events, "CORRUPT the stored row of account {account} at {}", name(node));
@@ -89,8 +94,13 @@ impl World<'_> {
         process.memory = Memory::Corrupt;
     }
 
-    /// Flips a bit in a leader's next receipt, between its check and the log.
-    pub fn corrupt_checked_receipt(&mut self, node: NodeId, partition: PartitionId) {
+    /// Corrupts a leader's next receipt, between its check and the log.
+    pub fn corrupt_checked_receipt(
+        &mut self,
+        node: NodeId,
+        partition: PartitionId,
+        extent: Extent,
+    ) {
         say!(
             self,
             Events,
@@ -99,7 +109,17 @@ impl World<'_> {
             name(node)
         );
         let process = self.machine_mut(node).process.as_mut().expect("it is running");
-        process.node.execution.corrupt_checked_receipt(partition);
+        process.node.execution.corrupt_checked_receipt(
+            partition,
+            match extent {
+                Extent::OneBit => |payload| {
+                    let mut payload = payload.to_vec();
+                    payload.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+                    payload.into()
+                },
+                Extent::SeveralBytes => replication::simulation::spoiled,
+            },
+        );
         process.memory = Memory::Corrupt;
     }
 

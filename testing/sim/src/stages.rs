@@ -115,7 +115,9 @@ impl Process {
     /// Runs the turns that are due, in the order of a real event loop.
     pub fn iterate(&mut self, iteration: &mut Iteration) {
         self.replicate(iteration);
-        self.execute(iteration);
+        if !iteration.has_halted() {
+            self.execute(iteration);
+        }
         if !iteration.has_halted() {
             self.replicate(iteration);
         }

@@ -190,6 +190,16 @@ impl Packet {
         Some(LogId::of(&append.entries.last()?.clone().into_entry(index)))
     }
 
+    /// Spoils several bytes of each payload that it appends. Returns whether it has any.
+    pub fn spoil_payloads(&mut self) -> bool {
+        let Body::Groups(messages) = &mut self.body else { return false };
+        for GroupMessage { message, .. } in messages {
+            let Message::Append(append) = message else { continue };
+            append.entries.iter_mut().for_each(|it| it.payload = spoiled(&it.payload));
+        }
+        self.payload_bytes() > 0
+    }
+
     pub fn payload_bytes(&self) -> usize {
         let Body::Groups(messages) = &self.body else { return 0 };
         let bytes = |it: &GroupMessage| match &it.message {
@@ -198,6 +208,13 @@ impl Packet {
         };
         messages.iter().map(bytes).sum()
     }
+}
+
+/// The payload with its last four bytes inverted.
+pub fn spoiled(payload: &[u8]) -> bytes::Bytes {
+    let mut payload = payload.to_vec();
+    payload.iter_mut().rev().take(4).for_each(|byte| *byte = !*byte);
+    payload.into()
 }
 
 /// The state of one replica. The witness knows nothing of commits or voters.

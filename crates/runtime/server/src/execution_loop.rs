@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use api::Responder;
 use config::Policy;
 use ledger::Timestamp;
@@ -219,17 +219,20 @@ impl ExecutionLoop {
                 Effect::Disk(job) => self.store.submit_within(job, patience),
                 Effect::VerifyImage(sample) => self.verifier.take(sample),
                 Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
-                Effect::Halt(partition, divergence) => {
-                    return Err(divergence).with_context(|| {
-                        format!(
-                            "stopping, as this node's replica of partition {} may be corrupt; see \
-                             \"When a node halts\" in docs/runbook.md",
-                            partition.0
-                        )
-                    });
-                }
+                Effect::Halt(partition, divergence) => return Err(halt(partition, divergence)),
             }
         }
         Ok(findings)
     }
+}
+
+pub(crate) fn halt(
+    partition: ledger::PartitionId,
+    divergence: ledger::Divergence,
+) -> anyhow::Error {
+    anyhow::Error::from(divergence).context(format!(
+        "stopping, as this node's replica of partition {} may be corrupt; see \
+         \"When a node halts\" in docs/runbook.md",
+        partition.0
+    ))
 }

@@ -159,10 +159,14 @@ impl ExecutionStage {
         hosted(&mut self.replicas, partition).corrupt_last_proposed(bit);
     }
 
-    /// Flips a bit in the next receipt that this node logs for the partition, after its check.
+    /// Corrupts the next receipt that this node logs for the partition, after its check.
     #[cfg(feature = "simulation")]
-    pub fn corrupt_checked_receipt(&mut self, partition: PartitionId) {
-        hosted(&mut self.replicas, partition).corrupt_checked_receipt();
+    pub fn corrupt_checked_receipt(
+        &mut self,
+        partition: PartitionId,
+        how: fn(&[u8]) -> bytes::Bytes,
+    ) {
+        hosted(&mut self.replicas, partition).corrupt_checked_receipt(how);
     }
 }
 

@@ -6,7 +6,7 @@ use service::{MachineChange, Reply, RetryReason};
 use super::ReplicationStage;
 use crate::disk::{Checkpoint, Done};
 use crate::handover::{News, Order, Question, ToReplication};
-use crate::{CallId, Effect, Input, Message, Time, group};
+use crate::{CallId, Effect, Input, Message, Time, entry, group};
 
 impl ReplicationStage {
     /// Takes one input. Call [`Self::poll`] after any number of steps, to get their effects.
@@ -51,6 +51,13 @@ impl ReplicationStage {
     fn receive(&mut self, from: NodeId, mut message: Message) {
         let replicator = &mut self.replicator;
         match message {
+            Message::Replication(it) if it.payloads().any(|it| entry::is_beyond_repair(it.1)) => {
+                tracing::warn!(
+                    peer = from.0,
+                    "dropped a corrupt entry; check both machines' memory"
+                );
+                return;
+            }
             Message::Replication(packet) => return replicator.receive(self.now, from, *packet),
             _ if replicator.has_diverged_from(from) => return,
             // The witness runs at a less trusted location, so it may take part in replication but

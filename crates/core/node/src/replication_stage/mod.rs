@@ -8,7 +8,7 @@ mod shutdown;
 use std::mem;
 use std::sync::Arc;
 
-use ledger::PartitionId;
+use ledger::{Divergence, PartitionId};
 use replication::{GroupId, Replicator};
 
 use self::contact::Rounds;
@@ -18,7 +18,7 @@ use crate::handover::{
     Committed, Demand, HAND_OVER_EVERY, News, PeerView, Positions, Proposal, Round, StatusReply,
     ToExecution, View,
 };
-use crate::{CallId, Effect, Message, Time, Tuning};
+use crate::{CallId, Effect, Message, Time, Tuning, entry};
 
 pub struct ReplicationStage {
     tuning: Tuning,
@@ -85,7 +85,7 @@ impl ReplicationStage {
     }
 
     /// Runs one iteration. Appends the effects of that and of the steps before it, and returns the
-    /// batch for execution, if there is one.
+    /// batch for execution, if there is one. After an [`Effect::Halt`], drop that and stop.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Option<ToExecution> {
         self.now = now;
         self.advance_shutdown();
@@ -162,6 +162,10 @@ impl ReplicationStage {
     /// Runs the groups, and sorts their effects.
     fn replicate(&mut self) {
         self.replicator.poll(self.now, &mut self.replication_effects);
+        if let Some(group) = self.replication_effects.iter().find_map(group_with_corrupt_entry) {
+            self.replication_effects.clear();
+            return self.effects.push(Effect::Halt(PartitionId(group.0), Divergence::CheckValue));
+        }
         for effect in self.replication_effects.drain(..) {
             let (effects, news) = (&mut self.effects, &mut self.news);
             match effect {
@@ -194,5 +198,18 @@ impl ReplicationStage {
                 self.news.push(News::Committed(group, Committed { position, payload, applied }));
             }
         }
+    }
+}
+
+/// A leader that went on sending an entry which its followers refuse would stop its log for good.
+fn group_with_corrupt_entry(effect: &replication::Effect) -> Option<GroupId> {
+    match effect {
+        replication::Effect::Send(_, packet) => {
+            packet.payloads().find(|it| entry::is_beyond_repair(it.1)).map(|it| it.0)
+        }
+        replication::Effect::WriteLog(write) => (write.groups.iter())
+            .find(|it| it.entries.iter().any(|it| entry::is_beyond_repair(&it.data)))
+            .map(|it| it.group),
+        _ => None,
     }
 }
