@@ -1,6 +1,6 @@
 # ledger-192: Wrong clocks expired holds, declined payments, or let them settle late
 
-**Status:** Fixed, unless most of the nodes that serve were started with wrong clocks.
+**Status:** Fixed, unless two of the three locations were started with the same wrong time.
 
 **Found by:** a model that tested 45a28ac3 from outside, and another that tested slow clocks.
 
@@ -10,6 +10,12 @@
 
 **Fix.** See [357](../decisions/357-which-clocks-to-believe.md). Each node leaves its clock's jumps out. Sites that still disagree give the earlier time, and steps that depend on the difference get `clocks_in_doubt`. The status says why, and the clocks' offsets are from the ledger's time, so the alert fires.
 
-**Test.** The scripts `one_sites_wrong_clocks_change_no_steps_outcome` and `steps_that_depend_on_the_time_wait_while_every_clock_has_jumped`, and the tests of `clocks`. `a_site_that_started_with_fast_clocks_does_not_take_the_time_along_once_it_serves_alone` is expected to fail.
+**Test.** The scripts `one_sites_wrong_clocks_change_no_steps_outcome` and `steps_that_depend_on_the_time_wait_while_every_clock_has_jumped`, and the tests of `clocks`.
+
+**A site that starts wrong, and serves alone,** still took the time along. It now asks the witness ([411](../decisions/411-the-witness-breaks-ties-between-clocks.md)). The tests are
+`a_site_that_started_with_fast_clocks_does_not_take_the_time_along_once_it_serves_alone`, which was expected to fail, and `site_that_starts_alone_with_fast_clocks_expires_no_hold`.
+Nodes that all started with slow clocks let true deadlines pass. They too ask the witness, if they are behind the ledger's own time.
+
+**Both sites that start with one wrong time** cannot be told from a witness whose one clock is wrong, and that must delay nothing. `both_sites_that_start_with_the_same_fast_time_do_not_take_the_time_along` is expected to fail.
 
 **Cost.** After a rightful jump of most clocks, as when all machines were suspended, times are early and holds wait until two nodes are restarted. A leader needs a report from the other site unless its own has the grant, and one from any peer within 200 ms.

@@ -1,6 +1,6 @@
 # ledger-290: One slow clock stops every hold, if it is all that is heard of its site
 
-**Status:** Open. It is a cost of ledger-192's fix.
+**Status:** Fixed. It was a cost of ledger-192's fix.
 
 **Found by:** A model that attacked that fix.
 
@@ -8,6 +8,9 @@
 
 **Cause.** Site A's three clocks may share a time server that is fast, and the one clock may be right. The readings are the same.
 
-**Why it is open.** Demanding two dissenting clocks would end the wait, and let a site's fast clocks expire holds in that other case. We kept the wait. No other fix was tried.
+**Fix.** Those readings alone allow none: demanding two dissenting clocks would let a site's fast clocks expire holds. The nodes now ask the witness, and a confirmed site and the witness together outvote one clock
+([411](../decisions/411-the-witness-breaks-ties-between-clocks.md)).
 
-**Test.** `one_slow_clock_that_is_all_that_is_heard_of_its_site_delays_nothing` is expected to fail.
+**Test.** `one_slow_clock_that_is_all_that_is_heard_of_its_site_delays_nothing` was expected to fail. It now runs whole nodes' clocks and a witness, and also demands the wait if the witness sides with the one clock.
+
+**Cost.** A node whose clocks are in dispute asks the witness 20 times a second.

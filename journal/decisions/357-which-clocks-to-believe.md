@@ -1,6 +1,6 @@
 # 357 A node leaves its clock's jumps out, and sites that disagree give the earlier time
 
-**Status:** Current.
+**Status:** Current, as amended by [411](411-the-witness-breaks-ties-between-clocks.md).
 
 ## The problem
 Deadlines and expiries are final, and the ledger's time never goes back. A median of clocks assumes that they fail one at a time, and a time server takes a site's or all of them along

@@ -199,7 +199,10 @@ impl World<'_> {
             Message::Replication(packet) if W.has(*to) => {
                 check!(packet.payload_bytes() == 0, "{} sent the witness a payload", name(*from));
             }
-            Message::Replication(_) | Message::Copying(_) | Message::SiteEvidence(..) => {}
+            Message::Replication(_)
+            | Message::Copying(_)
+            | Message::SiteEvidence(..)
+            | Message::Clock(_) => {}
             _ => check!(!W.has(*to), "{} sent the witness {message:?}", name(*from)),
         }
     }

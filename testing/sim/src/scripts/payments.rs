@@ -37,6 +37,7 @@ scripts![
     many_holds_expire_at_once_in_an_idle_cluster: FirstRules,
     one_sites_wrong_clocks_change_no_steps_outcome: FirstRules,
     steps_that_depend_on_the_time_wait_while_every_clock_has_jumped: FirstRules,
+    site_that_starts_alone_with_fast_clocks_expires_no_hold: FirstRules,
     hold_outlasts_a_power_loss_and_a_site: FirstRules,
     old_transfer_is_returned_from_the_archive: FirstRules,
     plain_transfer_and_lookup_meet_the_id_of_a_hold: FirstRules,
@@ -305,6 +306,24 @@ fn steps_that_depend_on_the_time_wait_while_every_clock_has_jumped(world: &mut W
     for call in [follow(world, B1, id, POST), pay_within(world, 60_000)] {
         expect_outcome(world, call, Settled);
     }
+}
+
+fn site_that_starts_alone_with_fast_clocks_expires_no_hold(world: &mut World) {
+    super::degraded::lose_site_b(world);
+    switch(world);
+    world.stop_load();
+    world.wait_about_a_second();
+    let (id, site) = (begin(world, 0, &[(1, 10)], 60), A & world.setup.nodes);
+    world.kill(site);
+    site.iter().for_each(|node| world.set_wall_clock(node, DAY_MS, 100));
+    world.start(site);
+    world.pay_until_settled(A1);
+    check!(world.steps(id).1.len() == 1, "the hold has expired early");
+    world.expect_reason(A1, "the clocks to agree");
+    site.iter().for_each(|node| world.set_wall_clock(node, 0, 100));
+    world.run(ms(1_500));
+    let call = follow(world, A1, id, POST);
+    expect_outcome(world, call, Settled);
 }
 
 fn many_holds_expire_at_once_in_an_idle_cluster(world: &mut World) {

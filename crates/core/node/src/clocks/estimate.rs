@@ -3,6 +3,9 @@
 //! A site's clocks often share a time server, so they may all be wrong together, and may be most of those
 //! that are heard. Nothing then shows which site is right. The ledger takes the earlier time, since a time
 //! that is too early corrects itself with the next entry, and one that is too late does not.
+//!
+//! The witness's clock is a third opinion. It can put a time in doubt that no other location has confirmed,
+//! and it can help to outvote a single clock. It never makes a time later than the data nodes' median.
 
 use ledger::{PaymentStep, StepAction, Timestamp};
 use service::NodeStatus;
@@ -17,6 +20,8 @@ pub(super) struct Heard {
     /// If its report was slow, how much later than `time` it may be.
     pub slack_ms: Option<u64>,
     pub is_in_own_site: bool,
+    /// See [`crate::ClockReport::is_confirmed`].
+    pub is_confirmed: bool,
 }
 
 impl Heard {
@@ -34,11 +39,17 @@ impl Heard {
 pub(super) struct Estimate {
     pub earliest: Timestamp,
     pub latest: Timestamp,
+    /// Whether a clock outside this site agrees with the median, or has done so.
+    pub is_confirmed: bool,
 }
 
 impl Estimate {
     /// It needs two prompt clocks. Those that are behind the ledger's own time count only for lack of others.
-    pub fn of(mut clocks: Vec<Heard>, ledger_time: Timestamp) -> Option<Self> {
+    pub fn of(
+        mut clocks: Vec<Heard>,
+        witness: Option<Heard>,
+        ledger_time: Timestamp,
+    ) -> Option<Self> {
         let is_prompt = |it: &&Heard| it.slack_ms.is_none();
         if clocks.iter().filter(is_prompt).filter(|it| it.may_reach(ledger_time)).count() >= 2 {
             clocks.retain(|it| it.may_reach(ledger_time));
@@ -46,7 +57,16 @@ impl Estimate {
         clocks.sort_unstable_by_key(|it| it.time);
         let (median, _) =
             middle(clocks.iter().filter(is_prompt)).filter(|&(_, count)| count >= 2)?;
-        let mut estimate = Self { earliest: median, latest: median };
+        let mut agreeing = clocks.iter().filter(|it| it.agrees_with(median));
+        let is_confirmed = agreeing.clone().any(|it| it.is_confirmed || !it.is_in_own_site);
+        let outvotes_one_clock =
+            agreeing.any(|it| it.is_confirmed) && witness.is_some_and(|it| it.agrees_with(median));
+        let mut estimate = Self { earliest: median, latest: median, is_confirmed };
+        if let Some(witness) = witness.filter(|it| !it.agrees_with(median))
+            && (!is_confirmed || estimate.is_behind(ledger_time) && witness.may_reach(ledger_time))
+        {
+            estimate = estimate.with(witness.time);
+        }
         // Of only two clocks, nothing shows which is wrong.
         if let [_, later] = clocks[..]
             && !later.agrees_with(median)
@@ -58,7 +78,7 @@ impl Estimate {
             if site.clone().all(|it| !it.agrees_with(median))
                 && let Some((dissent, count)) = middle(site)
                 // One fast clock must delay nothing.
-                && (dissent < median || count >= 2)
+                && (dissent < median && !outvotes_one_clock || count >= 2)
             {
                 estimate = estimate.with(dissent);
             }
@@ -67,7 +87,11 @@ impl Estimate {
     }
 
     pub fn with(self, time: Timestamp) -> Self {
-        Self { earliest: self.earliest.min(time), latest: self.latest.max(time) }
+        Self { earliest: self.earliest.min(time), latest: self.latest.max(time), ..self }
+    }
+
+    pub fn is_behind(self, time: Timestamp) -> bool {
+        time.0.saturating_sub(self.latest.0) >= TOLERANCE_MS
     }
 
     pub fn width_ms(self) -> u64 {

@@ -8,7 +8,7 @@
 //! Invariant: one wrong clock, even the leader's own, puts an entry's time at most [`LEAD_MAX_MS`]
 //! ahead of a right one. That needs a second clock, so a leader that has heard none has no time.
 //!
-//! Invariant: the same holds for one site's clocks while the other site serves too (`estimate`), and for any
+//! Invariant: the same holds for one site's clocks (`estimate`), and for any
 //! number of clocks that jump while their nodes run (`steady`).
 
 mod estimate;
@@ -22,12 +22,14 @@ use service::NodeStatus;
 
 pub(crate) use self::estimate::Doubt;
 use self::estimate::{Cause, Estimate, Heard, TOLERANCE_MS};
-use self::steady::{STEP_MAX_MS, SteadyClock};
+use self::steady::SteadyClock;
 use crate::{ClockReport, Time};
 
 /// How far a leader's time may be ahead of the median. The other clocks are read late by the time
 /// that their messages take, so a leader whose own clock is right is a little ahead of them.
 const LEAD_MAX_MS: u64 = 200;
+/// A wall clock that falls further behind its steady clock has jumped. A leap second is no jump.
+const STEP_BACK_MAX_MS: u64 = 1_100;
 /// A reading is forgotten after this long, so that the clocks of nodes that are down do not count.
 const READING_EXPIRES_AFTER: Time = Time::from_secs(1);
 /// A report whose round trip took longer may have waited in a socket, or behind a cut.
@@ -37,6 +39,8 @@ const SLOW_ROUND_TRIP_MAX: Time = Time::from_secs(15);
 /// The monotonic clock may have jumped if it gains more than this in one iteration. The wall clock cannot
 /// tell that from a pause, because a fault in the machine's counter moves both.
 const JUMP_MIN: Time = Time::from_millis(LEAD_MAX_MS);
+/// How often a node asks for the witness's clock, while it needs that.
+const ASK_WITNESS_EVERY: Time = Time::from_millis(50);
 /// How long a node's clock must be far from the others before it warns.
 const WARN_AFTER: Time = Time::from_secs(5);
 /// How long a leader must be without a time before the status says so. A short gap follows any pause.
@@ -52,6 +56,13 @@ pub(crate) struct Clocks {
     /// The peers' prompt reports, and the slow ones with their round trips.
     readings: BTreeMap<NodeId, Reading>,
     slow_readings: BTreeMap<NodeId, (Reading, Time)>,
+    /// The witness's last answer with its round trip, and when to ask again.
+    witness: Option<(Reading, Time)>,
+    ask_witness_at: Time,
+    /// See [`ClockReport::is_confirmed`].
+    is_confirmed: bool,
+    /// Whether there was no time at the last tick, for lack of the witness's clock.
+    awaits_witness: bool,
     own_site: NodeSet,
     /// Whether an entry needs the other site to commit.
     needs_other_site: bool,
@@ -76,23 +87,32 @@ pub(crate) struct Clocks {
 struct Reading {
     wall_clock: Timestamp,
     steady_clock: Timestamp,
+    is_confirmed: bool,
     heard_at: Time,
 }
 
 impl Reading {
-    fn has_jumped(&self) -> bool {
-        self.wall_clock.0.abs_diff(self.steady_clock.0) > STEP_MAX_MS
+    fn of(report: ClockReport, heard_at: Time) -> Self {
+        let ClockReport { wall_clock, steady_clock, is_confirmed, .. } = report;
+        Self { wall_clock, steady_clock, is_confirmed, heard_at }
     }
 
+    fn has_jumped(&self) -> bool {
+        self.wall_clock >= later(self.steady_clock, TOLERANCE_MS)
+            || self.steady_clock > later(self.wall_clock, STEP_BACK_MAX_MS)
+    }
+
+    /// A step forward that is too small to be a jump counts only as the steady clock follows it.
     fn believed(&self) -> Timestamp {
-        if self.has_jumped() { self.steady_clock } else { self.wall_clock }
+        let most = later(self.steady_clock, LEAD_MAX_MS);
+        if self.has_jumped() { self.steady_clock } else { self.wall_clock.min(most) }
     }
 
     fn advanced_to(&self, now: Time) -> Self {
         let elapsed = now.saturating_sub(self.heard_at).as_millis() as u64;
         let [wall_clock, steady_clock] =
             [self.wall_clock, self.steady_clock].map(|it| later(it, elapsed));
-        Self { wall_clock, steady_clock, heard_at: now }
+        Self { wall_clock, steady_clock, heard_at: now, ..*self }
     }
 }
 
@@ -127,12 +147,18 @@ impl Clocks {
         }
         let steady = self.steady.get_or_insert_with(|| SteadyClock::new(wall_clock, now));
         steady.advance(wall_clock, now);
-        let mut reading = Reading { wall_clock, steady_clock: steady.time(), heard_at: now };
+        let mut reading = Reading {
+            wall_clock,
+            steady_clock: steady.time(),
+            is_confirmed: self.is_confirmed,
+            heard_at: now,
+        };
         if reading.has_jumped()
-            && let Some(time) = self.confirmation_of(wall_clock, now)
+            && let Some(time) =
+                self.confirmation_of(wall_clock, now).or_else(|| self.witness_to(reading))
         {
             self.steady.iter_mut().for_each(|steady| steady.set(time));
-            reading.steady_clock = time;
+            (reading.steady_clock, reading.is_confirmed, self.is_confirmed) = (time, false, false);
         }
         self.own = Some((me, reading));
     }
@@ -146,31 +172,100 @@ impl Clocks {
                 (Some(now), self.incarnation.wrapping_add(1 << 48));
             self.readings.clear();
             self.slow_readings.clear();
+            self.witness = None;
             self.awaiting_echo.extend(self.to_echo.keys());
         }
     }
 
-    /// A jump was a correction if two peers' steady clocks agree with it, or if that of the only peer does.
-    /// Returns the time of such a clock.
+    /// A jump was a correction if two peers' steady clocks agree with it. The witness stands in if only one
+    /// peer is heard, and a clock that was never confirmed needs no second. Returns the time of such a clock.
     fn confirmation_of(&self, wall_clock: Timestamp, now: Time) -> Option<Timestamp> {
-        let steady = self.readings.values().map(|it| it.advanced_to(now).steady_clock);
+        let witness = self.witness.iter().map(|it| &it.0).filter(|_| self.readings.len() == 1);
+        let steady =
+            self.readings.values().chain(witness).map(|it| it.advanced_to(now).steady_clock);
         let agreeing = steady.filter(|it| it.0.abs_diff(wall_clock.0) < TOLERANCE_MS);
-        // The first peer that is heard is not the only one.
-        let needed = if self.needs_other_site { 2 } else { self.readings.len().min(2) };
-        agreeing.clone().min().filter(|_| agreeing.count() >= needed)
+        let one_is_enough =
+            !self.is_confirmed && !self.needs_other_site && self.readings.len() == 1;
+        agreeing.clone().min().filter(|_| one_is_enough || agreeing.count() >= 2)
+    }
+
+    /// The witness is enough for that if nothing spoke for the time before the jump.
+    fn witness_to(&self, jumped: Reading) -> Option<Timestamp> {
+        let time = self.witness?.0.advanced_to(jumped.heard_at).steady_clock;
+        let was_unfounded =
+            !jumped.is_confirmed || self.ledger_time >= later(jumped.steady_clock, TOLERANCE_MS);
+        (was_unfounded && time.0.abs_diff(jumped.wall_clock.0) < TOLERANCE_MS)
+            .then_some(jumped.wall_clock)
+    }
+
+    /// Notes whether this node's clock is confirmed. Returns the question for the witness, if one is due.
+    pub fn review(&mut self, now: Time) -> Option<ClockReport> {
+        let (me, own) = self.own?;
+        self.is_confirmed = self.confirms(me, own.advanced_to(now).believed(), now);
+        let estimate = Estimate::of(self.heard(Reading::believed, now), None, self.ledger_time);
+        self.awaits_witness = estimate.is_some_and(|it| self.lacks_witness_for(it));
+        let is_needed = estimate.is_some_and(|it| {
+            !it.is_confirmed && !self.needs_other_site
+                || it.is_disputed()
+                || it.is_behind(self.ledger_time)
+        });
+        (is_needed && now >= self.ask_witness_at).then(|| {
+            self.ask_witness_at = now + ASK_WITNESS_EVERY;
+            self.report_with(None, own.wall_clock, now)
+        })
+    }
+
+    fn confirms(&self, me: NodeId, own: Timestamp, now: Time) -> bool {
+        let peers =
+            || self.all().filter(|it| it.0 != me).map(|it| self.hear(it, Reading::believed, now));
+        let elsewhere = || peers().filter(|it| !it.is_in_own_site);
+        let otherwise = self.is_confirmed
+            || peers().any(|it| it.is_confirmed && it.agrees_with(own))
+            || !self.needs_other_site
+                && self.hear_witness(now).is_some_and(|it| it.agrees_with(own));
+        elsewhere().any(|it| it.agrees_with(own)) || elsewhere().count() < 2 && otherwise
+    }
+
+    /// Without this, a site that has started with fast clocks would log their time once it served alone.
+    fn lacks_witness_for(&self, estimate: Estimate) -> bool {
+        !self.needs_other_site
+            && !estimate.is_confirmed
+            && !estimate.is_disputed()
+            && self.witness.is_none()
+    }
+
+    /// The witness's answer to a question, unless it has not read its clock since a pause.
+    pub fn answer(&self, question: ClockReport, now: Time) -> Option<ClockReport> {
+        let (_, own) = self.own.filter(|(_, it)| now <= it.heard_at + JUMP_MIN)?;
+        Some(self.report_with(Some((question.incarnation, question.sent_at)), own.wall_clock, now))
+    }
+
+    pub fn receive_answer(&mut self, answer: ClockReport, now: Time) {
+        let time = round_trip(answer.echo, self.incarnation, now);
+        if let Some(time) = time.filter(|&it| it <= SLOW_ROUND_TRIP_MAX) {
+            self.witness = Some((Reading::of(answer, now), time));
+        }
     }
 
     pub fn report(&mut self, to: NodeId, wall_clock: Timestamp, now: Time) -> ClockReport {
-        let steady_clock = self.steady.as_ref().map_or(wall_clock, SteadyClock::time);
         self.awaiting_echo.remove(&to);
-        let (echo, lacks_time) = (self.echo(to, now), self.has_lacked_time(now));
+        self.report_with(self.echo(to, now), wall_clock, now)
+    }
+
+    fn report_with(
+        &self,
+        echo: Option<(u64, Time)>,
+        wall_clock: Timestamp,
+        now: Time,
+    ) -> ClockReport {
         ClockReport {
             wall_clock,
-            steady_clock,
+            steady_clock: self.steady.as_ref().map_or(wall_clock, SteadyClock::time),
+            is_confirmed: self.is_confirmed,
             sent_at: now,
             incarnation: self.incarnation,
             echo,
-            lacks_time,
+            lacks_time: self.has_lacked_time(now),
         }
     }
 
@@ -194,9 +289,8 @@ impl Clocks {
             true => self.lacking_peers.insert(from),
             false => self.lacking_peers.remove(&from),
         };
-        let ClockReport { wall_clock, steady_clock, echo, .. } = report;
-        let reading = Reading { wall_clock, steady_clock, heard_at: now };
-        match round_trip(echo, self.incarnation, now) {
+        let reading = Reading::of(report, now);
+        match round_trip(report.echo, self.incarnation, now) {
             Some(time) if time <= ROUND_TRIP_MAX => _ = self.readings.insert(from, reading),
             Some(time) if time <= SLOW_ROUND_TRIP_MAX => {
                 _ = self.slow_readings.insert(from, (reading, time))
@@ -206,6 +300,7 @@ impl Clocks {
     }
 
     pub fn expire(&mut self, now: Time) {
+        self.witness.take_if(|(reading, _)| now >= reading.heard_at + READING_EXPIRES_AFTER);
         self.readings.retain(|_, reading| now < reading.heard_at + READING_EXPIRES_AFTER);
         self.slow_readings.retain(|_, (reading, _)| now < reading.heard_at + READING_EXPIRES_AFTER);
     }
@@ -218,7 +313,11 @@ impl Clocks {
     /// Without this, a site with fast clocks would log their time just after a start or during a cut.
     fn hears_each_site(&self) -> bool {
         let mut heard = self.readings.keys().chain(self.slow_readings.keys());
-        !self.needs_other_site || heard.any(|&it| !self.own_site.has(it))
+        if self.needs_other_site {
+            heard.any(|&it| !self.own_site.has(it))
+        } else {
+            !self.awaits_witness
+        }
     }
 
     pub fn note_role(&mut self, leads: bool, now: Time) {
@@ -250,8 +349,8 @@ impl Clocks {
         if !self.give_a_time(now) {
             return None;
         }
-        let (own, earliest) =
-            (self.own?.1.advanced_to(now).believed(), self.estimate(now)?.0.earliest);
+        let own = self.own?.1.advanced_to(now).believed();
+        let earliest = self.estimate(now).filter(|it| !self.lacks_witness_for(it.0))?.0.earliest;
         // Jumps of the monotonic clock that are too small to notice could add up, but do not move this.
         let reported = self.readings.values().map(Reading::believed).max()?;
         Some(own.max(earliest).min(later(earliest.min(reported), LEAD_MAX_MS)))
@@ -298,20 +397,42 @@ impl Clocks {
         prompt.map(|(node, reading)| (node, reading, None)).chain(slow)
     }
 
+    fn hear(
+        &self,
+        (node, reading, slack): (NodeId, Reading, Option<Time>),
+        clock: fn(&Reading) -> Timestamp,
+        now: Time,
+    ) -> Heard {
+        Heard {
+            time: clock(&reading.advanced_to(now)),
+            slack_ms: slack.map(|it| it.as_millis() as u64),
+            is_in_own_site: self.own_site.has(node),
+            is_confirmed: reading.is_confirmed,
+        }
+    }
+
+    fn heard(&self, clock: fn(&Reading) -> Timestamp, now: Time) -> Vec<Heard> {
+        self.all().map(|it| self.hear(it, clock, now)).collect()
+    }
+
+    /// Its wall clock counts, so that a correction needs no restart.
+    fn hear_witness(&self, now: Time) -> Option<Heard> {
+        self.witness.map(|(reading, round_trip)| Heard {
+            time: reading.advanced_to(now).wall_clock,
+            slack_ms: Some(round_trip.as_millis() as u64),
+            is_in_own_site: false,
+            is_confirmed: false,
+        })
+    }
+
     /// Also returns what it would be disputed for.
     fn estimate(&self, now: Time) -> Option<(Estimate, Cause)> {
         let by = |clock: fn(&Reading) -> Timestamp| {
-            let heard = |(node, reading, slack): (_, Reading, Option<Time>)| Heard {
-                time: clock(&reading.advanced_to(now)),
-                slack_ms: slack.map(|it| it.as_millis() as u64),
-                is_in_own_site: self.own_site.has(node),
-            };
-            Estimate::of(self.all().map(heard).collect(), self.ledger_time)
+            Estimate::of(self.heard(clock, now), self.hear_witness(now), self.ledger_time)
         };
         let believed = by(Reading::believed)?;
         // If no site contradicts the clocks that have jumped, they may have been set right.
-        if !believed.is_disputed()
-            && self.all().filter(|(_, reading, _)| reading.has_jumped()).count() >= 2
+        if self.all().filter(|(_, reading, _)| reading.has_jumped()).count() >= 2
             && let Some(shown) = by(|it| it.wall_clock).filter(|it| !it.is_disputed())
         {
             return Some((believed.with(shown.earliest), Cause::ClocksJumped));

@@ -9,7 +9,7 @@ use ledger::Timestamp;
 use super::JUMP_MIN;
 use crate::Time;
 
-/// A wall clock that is further than this from its steady clock has jumped. A leap second is no jump.
+/// A wall clock that is further than this from its steady clock is not followed. A leap second is.
 pub(super) const STEP_MAX_MS: u64 = 2_000;
 /// The steady clock gains or loses at most one part in this many. A sound clock drifts far less.
 const SLEW: i128 = 1_000;
@@ -43,8 +43,10 @@ impl SteadyClock {
             elapsed_ns = elapsed_ns.min(gained);
         }
         self.unix_ns += elapsed_ns;
-        self.unix_ns +=
-            (ns(wall_clock) - self.unix_ns).clamp(-elapsed_ns / SLEW, elapsed_ns / SLEW);
+        if wall_clock.0.abs_diff(self.time().0) <= STEP_MAX_MS {
+            self.unix_ns +=
+                (ns(wall_clock) - self.unix_ns).clamp(-elapsed_ns / SLEW, elapsed_ns / SLEW);
+        }
     }
 }
 

@@ -6,7 +6,8 @@ const LEADER: NodeId = NodeId(0);
 impl Clocks {
     /// Takes the reading of a clock that has never jumped.
     fn note(&mut self, node: NodeId, wall_clock: Timestamp, now: Time) {
-        let reading = Reading { wall_clock, steady_clock: wall_clock, heard_at: now };
+        let reading =
+            Reading { wall_clock, steady_clock: wall_clock, is_confirmed: false, heard_at: now };
         if node == LEADER {
             (self.own, self.steady) =
                 (Some((node, reading)), Some(SteadyClock::new(wall_clock, now)));
@@ -60,8 +61,8 @@ fn one_wrong_clock_moves_the_time_by_a_bounded_amount() {
 fn the_only_two_clocks_leave_all_the_time_between_them_in_doubt() {
     let slow = RIGHT - 3_600_000;
     for readings in [[RIGHT, slow], [slow, RIGHT]] {
-        let span = clocks(&readings).doubt(Time::ZERO).map(|it| it.span);
-        assert_eq!(span, Some(Estimate { earliest: Timestamp(slow), latest: Timestamp(RIGHT) }));
+        let span = clocks(&readings).doubt(Time::ZERO).map(|it| (it.span.earliest, it.span.latest));
+        assert_eq!(span, Some((Timestamp(slow), Timestamp(RIGHT))));
     }
     assert_eq!(clocks(&[RIGHT, RIGHT, slow]).doubt(Time::ZERO), None);
 }
@@ -134,6 +135,8 @@ struct Cluster {
     /// The round trip between the sites.
     link: Time,
     serves_alone: bool,
+    /// How far the witness's clock is ahead, if it answers.
+    witness_lead_ms: Option<i64>,
 }
 
 impl Cluster {
@@ -145,6 +148,7 @@ impl Cluster {
             now: Time::from_secs(60),
             link: Time::ZERO,
             serves_alone: false,
+            witness_lead_ms: Some(0),
         };
         cluster.run();
         cluster
@@ -168,6 +172,15 @@ impl Cluster {
                 clocks.note_sites(site, !self.serves_alone);
                 clocks.note_own(NodeId(me), wall_clock, now);
                 clocks.expire(now);
+                if let Some((question, lead)) = clocks.review(now).zip(self.witness_lead_ms) {
+                    let mut witness = Clocks::new(1);
+                    witness.note_own(
+                        NodeId(6),
+                        Timestamp(right.0.saturating_add_signed(lead)),
+                        now,
+                    );
+                    clocks.receive_answer(witness.answer(question, now).unwrap(), now);
+                }
                 let peers = (0..6).filter(|&to| to != me);
                 reports
                     .extend(peers.map(|to| (me, to, clocks.report(NodeId(to), wall_clock, now))));
@@ -297,24 +310,122 @@ fn a_pause_in_which_the_monotonic_clock_stands_still_gives_no_early_time() {
     assert_eq!(leader.entry_time(now), Some(Timestamp(woken)));
 }
 
+impl Cluster {
+    /// Nodes 3 to 5 start with clocks that are this far ahead, and serve alone.
+    fn start_alone(lead_ms: i64) -> Self {
+        let mut cluster = Self::start([0, 0, 0, lead_ms, lead_ms, lead_ms]);
+        cluster.nodes = [0, 1, 2, 3, 4, 5].map(|it| (it >= 3).then(|| Clocks::new(2)));
+        Self { serves_alone: true, ..cluster }
+    }
+}
+
+#[test]
+fn one_slow_clock_that_is_all_that_is_heard_of_its_site_delays_nothing() {
+    for mut cluster in [Cluster::start([0; 6]), Cluster::start_alone(0)] {
+        cluster.nodes[..3].fill_with(|| None);
+        (cluster.nodes[0], cluster.leads_ms[0]) = (Some(Clocks::new(2)), -5_000);
+        cluster.expect(0, None);
+        // The same readings, if it is the one clock that is right.
+        cluster.witness_lead_ms = Some(-5_000);
+        cluster.expect(-5_000, Some(Cause::SitesDisagree));
+    }
+}
+
+#[test]
+fn a_site_that_started_with_fast_clocks_does_not_take_the_time_along_once_it_serves_alone() {
+    let mut cluster = Cluster::start([0, 0, 0, DAY, DAY, DAY]);
+    cluster.nodes[..3].fill_with(|| None);
+    cluster.serves_alone = true;
+    cluster.expect(0, Some(Cause::SitesDisagree));
+}
+
+#[test]
+fn a_site_that_starts_alone_with_wrong_clocks_is_in_doubt_until_they_are_corrected() {
+    for lead in [DAY, -DAY] {
+        let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::start_alone(lead) };
+        cluster.run();
+        assert!(cluster.nodes.iter().flatten().all(|it| it.entry_time(cluster.now).is_none()));
+        cluster.witness_lead_ms = Some(0);
+        cluster.expect(lead.min(0), Some(Cause::SitesDisagree));
+        cluster.leads_ms = [0; 6];
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn a_wrong_clock_at_the_witness_delays_nothing_once_the_sites_have_agreed() {
+    for lead in [DAY, -DAY] {
+        let mut cluster = Cluster::start([0; 6]);
+        cluster.nodes[..3].fill_with(|| None);
+        (cluster.serves_alone, cluster.witness_lead_ms) = (true, Some(lead));
+        for restarted in 3..6 {
+            cluster.nodes[restarted] = Some(Clocks::new(2));
+            cluster.expect(0, None);
+        }
+    }
+}
+
+#[test]
+fn nodes_that_all_start_behind_the_ledger_and_the_witness_are_in_doubt_until_they_are_corrected() {
+    let mut cluster = Cluster::start([-DAY; 6]);
+    let stopped_at = cluster.true_time();
+    cluster.nodes.iter_mut().flatten().for_each(|it| it.note_ledger_time(stopped_at));
+    cluster.expect(-DAY, Some(Cause::SitesDisagree));
+    cluster.leads_ms = [0; 6];
+    cluster.expect(0, None);
+}
+
+#[test]
+fn small_jumps_of_every_clock_neither_take_the_time_along_nor_add_up() {
+    for step in [600, 1_900] {
+        let mut cluster = Cluster::start([0; 6]);
+        for lead in [step, 2 * step, 3 * step] {
+            cluster.leads_ms = [lead; 6];
+            cluster.expect(0, (lead > 1_000).then_some(Cause::ClocksJumped));
+        }
+    }
+}
+
+#[test]
+fn clocks_that_have_jumped_far_do_not_drag_the_time_along_however_long_they_stay() {
+    let mut cluster = Cluster::start([0; 6]);
+    cluster.leads_ms = [DAY; 6];
+    (0..200).for_each(|_| cluster.run());
+    cluster.expect(0, Some(Cause::ClocksJumped));
+}
+
+#[test]
+fn clocks_that_all_start_wrong_and_are_then_set_right_give_the_right_time_or_leave_it_in_doubt() {
+    for (one, other) in [(4_000, 8_000), (-30_000, -60_000)] {
+        let mut cluster = Cluster::start([one, one, one, other, other, other]);
+        cluster.witness_lead_ms = None;
+        cluster.run();
+        cluster.leads_ms = [0; 6];
+        cluster.expect(other.min(0), Some(Cause::ClocksJumped));
+        let doubt = cluster.nodes[0].as_ref().unwrap().doubt(cluster.now).unwrap();
+        assert!(doubt.span.latest >= cluster.true_time());
+        cluster.witness_lead_ms = Some(0);
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn in_a_lone_site_one_restarted_node_confirms_no_jump_while_the_third_is_silent() {
+    let mut cluster = Cluster::start_alone(0);
+    cluster.run();
+    (cluster.leads_ms, cluster.nodes[5]) = ([DAY; 6], Some(Clocks::new(3)));
+    cluster.run();
+    cluster.nodes[4] = None;
+    cluster.expect(0, Some(Cause::SitesDisagree));
+}
+
 mod known_issues {
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "holds wait")]
-    fn one_slow_clock_that_is_all_that_is_heard_of_its_site_delays_nothing() {
-        let heard =
-            |time, is_in_own_site| Heard { time: Timestamp(time), slack_ms: None, is_in_own_site };
-        let clocks = [vec![heard(RIGHT, true); 3], vec![heard(RIGHT - 5_000, false)]].concat();
-        assert!(!Estimate::of(clocks, Timestamp(0)).unwrap().is_disputed(), "holds wait");
-    }
-
+    /// The nodes see the same if only the witness's clock is wrong, and must then serve.
     #[test]
     #[should_panic(expected = "the time is off by")]
-    fn a_site_that_started_with_fast_clocks_does_not_take_the_time_along_once_it_serves_alone() {
-        let mut cluster = Cluster::start([0, 0, 0, DAY, DAY, DAY]);
-        cluster.nodes[..3].fill_with(|| None);
-        cluster.serves_alone = true;
-        cluster.expect(0, Some(Cause::SitesDisagree));
+    fn both_sites_that_start_with_the_same_fast_time_do_not_take_the_time_along() {
+        Cluster::start([DAY; 6]).expect(0, Some(Cause::SitesDisagree));
     }
 }

@@ -184,6 +184,15 @@ impl ExecutionStage {
                 self.clocks.receive(from, clock, outbox.now);
                 self.receive_progress(from, *progress)
             }
+            Message::Clock(answer) if from == replicator.topology().witness() => {
+                self.clocks.receive_answer(answer, outbox.now)
+            }
+            Message::Clock(question) if outbox.me == replicator.topology().witness() => {
+                if let Some(answer) = self.clocks.answer(question, outbox.now) {
+                    outbox.send(from, Message::Clock(answer))
+                }
+            }
+            Message::Clock(_) => {}
             Message::Response(barrier, Response::Barrier(epoch), _) => {
                 outbox.barrier_committed(barrier, epoch)
             }

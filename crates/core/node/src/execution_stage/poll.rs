@@ -180,6 +180,9 @@ impl ExecutionStage {
         self.clocks.expire(self.outbox.now);
         let times = self.replicas.values().map(|replica| replica.ledger().time());
         self.clocks.note_ledger_time(times.max().unwrap_or_default());
+        if let Some(question) = self.clocks.review(self.outbox.now) {
+            self.outbox.send(self.replicator.topology().witness(), Message::Clock(question));
+        }
         self.outbox.doubt = self.clocks.doubt(self.outbox.now);
         let leads = self.replicas.values().any(|replica| replica.last_proposed().is_some());
         self.clocks.note_role(leads, self.outbox.now);
