@@ -14,4 +14,7 @@ because the audit log is written one epoch later.
 A model's review found two gaps, which are closed: withdrawals need the same rule, and the API accepted a switch to rules 2 or 3, which lack it.
 A ledger that an earlier release switched to those may have met the bug then.
 
-**Test.** `a_funding_that_has_reserved_no_id_takes_effect_only_until_the_switch`. Only the random runs cover the gateway's half.
+**Test.** `a_funding_that_has_reserved_no_id_takes_effect_only_until_the_switch`. The script `funding_that_the_switch_overtakes_begins_again_and_finds_its_id_used` covers the gateway's half.
+
+**Why nothing looks for earlier cases.** A `conflict` is not stored. What the bug left behind is a funding with a transfer's ID, which rules 1 allowed, so no check can call a ledger unsound for it.
+A funding that was made twice has two entries in `meridian audit`, and the first lies just after the switch.

@@ -1,8 +1,12 @@
 //! Scripts in which a ledger that has the first rules is switched to the newest, and something
 //! interrupts the switch or takes it back.
 
-use ledger::{AuditAction, Command, Entry, Executor, Partition, Rules};
+use ledger::{
+    AdminAction, AdminOp, AuditAction, Change, Command, Entry, Executor, Partition, Rules,
+};
+use node::Message;
 use replication::Site;
+use service::{Call, Caller, Reply};
 
 use super::helpers::{P0, P1, append, delivery};
 use super::log_cuts::stop_checkpoints;
@@ -15,6 +19,7 @@ use crate::world::World;
 
 scripts![
     switch_is_all_or_nothing_when_every_node_is_killed_amid_it: FirstRules,
+    funding_that_the_switch_overtakes_begins_again_and_finds_its_id_used: FirstRules,
     recovery_keeps_a_switch_that_both_sites_have: FirstRules,
     recovery_that_loses_the_switch_leaves_the_first_rules: FirstRules,
     recovery_that_cuts_off_a_surviving_switch_leaves_the_first_rules: FirstRules,
@@ -29,6 +34,36 @@ fn switch_is_all_or_nothing_when_every_node_is_killed_amid_it(world: &mut World)
     world.restart(ALL);
     world.expect_service();
     switch_and_expect_one_audit_entry(world);
+}
+
+/// b3 has seen the first rules, which let a funding share a transfer's ID, and so has not reserved it.
+fn funding_that_the_switch_overtakes_begins_again_and_finds_its_id_used(world: &mut World) {
+    world.quiesce();
+    let transfer = world.clients.workload.probe_transfer(P0);
+    let paid = world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
+    world.reach("the transfer is decided", |world| world.is_answered(paid));
+    let funding = AdminAction::Change(Change::Fund(transfer.credit, transfer.amount));
+    let fund = |world: &mut World, at: Nodes| {
+        world.call(
+            at.id(),
+            Caller::Operator,
+            Call::AdminOp(AdminOp::new(transfer.id, funding).into()),
+        )
+    };
+    world.hold(|packet| {
+        matches!(&packet.message, Message::Commands(_, it, _) if matches!(it[..], [Command::AdminOp(..), ..]))
+    });
+    let first = fund(world, B3);
+    world.wait(100..=120);
+    world.upgrade();
+    let second = fund(world, A2);
+    world.reach("the second call is answered", |world| world.clients.reply(second).is_some());
+    world.require("the first call still waits", world.clients.reply(first).is_none());
+    world.repair_links();
+    world.expect("the first call is answered", |world| world.clients.reply(first).is_some());
+    for reply in [first, second].map(|call| world.clients.reply(call)) {
+        check!(reply == Some(&Reply::Conflict), "a funding with a transfer's ID gets {reply:?}");
+    }
 }
 
 fn recovery_keeps_a_switch_that_both_sites_have(world: &mut World) {
