@@ -35,10 +35,15 @@ impl World<'_> {
                 return self.check_own_change(member, (call, account), sent, told);
             }
             (&(MemberCall::Block(it, _) | MemberCall::Unblock(it, _)), Reply::Forbidden)
-                if !self
+                if self
                     .openings()
                     .iter()
-                    .any(|open| (open.account, open.member) == (it, member)) =>
+                    .any(|open| open.account == it && open.member != member) =>
+            {
+                None
+            }
+            (&(MemberCall::Block(it, _) | MemberCall::Unblock(it, _)), Reply::UnknownAccount)
+                if self.openings().iter().all(|open| open.account != it) =>
             {
                 None
             }

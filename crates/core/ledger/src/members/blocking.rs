@@ -95,13 +95,17 @@ impl Partition {
         Some(row.account(&self.state.suspended))
     }
 
+    fn why_not_own(&self, account: AccountId) -> OwnChange {
+        self.accounts.get(account).map_or(OwnChange::UnknownAccount, |_| OwnChange::NotYours)
+    }
+
     /// Makes the revision if it is two after the present one. It changes no row, and writes no record.
     pub(crate) fn renew_own_block(&mut self, request: OwnBlock) -> OwnChange {
         let OwnBlock { member, account, revision } = request;
         if self.rules() < Rules::V5 {
             return OwnChange::NotEnabled;
         } else if self.accounts.get(account).is_none_or(|row| row.member != member) {
-            return OwnChange::NotYours;
+            return self.why_not_own(account);
         }
         let blocks = &mut self.state.payments.blocks;
         let last = blocks.accounts.get(&account).copied().unwrap_or_default();
@@ -123,7 +127,7 @@ impl Partition {
             return OwnChange::NotEnabled;
         }
         let Some(&before) = self.accounts.get(account).filter(|row| row.member == member) else {
-            return OwnChange::NotYours;
+            return self.why_not_own(account);
         };
         let blocks = &mut self.state.payments.blocks;
         let last = blocks.accounts.get(&account).copied().unwrap_or_default();

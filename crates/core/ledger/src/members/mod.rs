@@ -23,7 +23,7 @@ pub enum OwnChange {
     /// It was so already, perhaps by an earlier copy of the call.
     AlreadyMade,
     NotEnabled,
-    /// The account is another member's, or one that is to be blocked does not exist.
+    /// The account is another member's.
     NotYours,
     MemberSuspended,
     OverQuota,
@@ -34,4 +34,6 @@ pub enum OwnChange {
     Stale(u32),
     /// See [`crate::Partition::has_paused_openings_of`].
     Paused,
+    /// The account that is to be blocked or unblocked does not exist, and may yet be opened.
+    UnknownAccount,
 }

@@ -156,7 +156,10 @@ fn members_cannot_open_their_way_into_more_positions_than_a_cutoff_can_report() 
 #[test]
 fn a_late_copy_of_a_members_unblock_does_not_lift_its_next_block() {
     let mut bank = Bank::with_payments(&[(100, 0), (0, 0)]);
-    assert_eq!([bank.block_own(2, 1, 1), bank.block_own(1, 9, 1)], [NotYours; 2]);
+    assert_eq!(
+        [bank.block_own(2, 1, 1), bank.block_own(1, 9, 1)],
+        [NotYours, OwnChange::UnknownAccount]
+    );
     assert_eq!([1, 1, 2, 3].map(|it| bank.block_own(1, 1, it)), [Made, AlreadyMade, Made, Made]);
     assert_eq!([2, 0, 6, u32::MAX].map(|it| bank.block_own(1, 1, it)), [Stale(3); 4]);
     assert_eq!(bank.begin(transfer(1, 1, 2, 5).into()), Declined(AccountBlocked));

@@ -106,6 +106,7 @@ impl OwnAccountTask {
                 return self.aim_at((tried? - 2, false), origin, outbox);
             }
             OwnChange::NotEnabled => return Some(Reply::NotEnabled),
+            OwnChange::UnknownAccount => return Some(Reply::UnknownAccount),
             OwnChange::NotYours if self.revision.is_some() => return Some(Reply::Forbidden),
             OwnChange::NotYours => OwnRefusal::AccountTaken,
             OwnChange::Stale(_) => OwnRefusal::StaleRevision,

@@ -54,7 +54,8 @@ impl NaiveLedger {
         let last = self.revisions.get(&account).copied().unwrap_or(0);
         let result = match self.accounts.get(&account).filter(|it| it.member == member) {
             _ if self.switched.is_none() => NotEnabled,
-            None => NotYours,
+            None if self.accounts.contains_key(&account) => NotYours,
+            None => OwnChange::UnknownAccount,
             _ if revision == last => AlreadyMade,
             _ if revision != last + 1 => Stale(last),
             Some(it) if it.status == Closed => AccountClosed,
