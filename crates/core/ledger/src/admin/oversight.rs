@@ -43,8 +43,10 @@ impl Partition {
             state.oversight.is_on = true;
             state.oversight.log = ArchivedLog::new(state.dedup_window.least_len());
         }
-        if state.rules >= Rules::V5 {
-            state.voting_keys.get_or_insert_default();
+        if state.rules >= Rules::V5 && state.voting_keys.is_none() {
+            state.voting_keys = Some(Default::default());
+            // An earlier release took proposals for accounts that had no owner yet.
+            state.oversight.proposals = Default::default();
         }
         state.oversight.operators_legs.clear();
         self.mandates.clear();

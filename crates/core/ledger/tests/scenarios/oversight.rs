@@ -346,6 +346,18 @@ fn a_proposal_is_void_once_the_key_of_either_of_its_votes_is_revoked() {
 }
 
 #[test]
+fn a_proposal_whose_accounts_were_never_checked_ends_at_the_switch_to_rules_5() {
+    let mut bank = Bank::under(Rules::V4, &[(0, 0)]);
+    let approval = bank.approve().unwrap();
+    bank.queue(ADMIN, Command::Upgrade(Upgrade::of_new_ledger(Rules::V5).into()));
+    bank.run_epoch();
+    assert_eq!(bank.approval_of(&["it"]), None);
+    let again = bank.proposal_step("bob", ProposalStep::Approve(approval.proposal));
+    assert_eq!(again, Err(ProposalRefusal::Unknown));
+    assert!(bank.approve().is_some());
+}
+
+#[test]
 fn a_late_copy_of_a_chain_does_not_pass_under_the_approval_of_its_start() {
     let mut bank = Bank::with_two_person();
     let (approval, log) = (bank.approve(), bank.partition_of(1));
