@@ -32,3 +32,19 @@ async fn while_too_many_notes_wait_only_a_revocation_is_made_and_it_is_noted() {
     let saved = std::fs::read_to_string(world.cluster.nodes[0].data.join("policy")).unwrap();
     assert!(saved.contains(&format!("revoke certificate {serial}")));
 }
+
+mod known_issues {
+    use super::*;
+    use crate::fake::Behaviour;
+
+    /// The fake ledger records no note.
+    #[tokio::test]
+    #[should_panic(expected = "the change was begun with its note on one disk")]
+    async fn a_change_of_machines_waits_for_its_audit_entry() {
+        let world = World::start();
+        world.nodes[0].behave(Behaviour::Refuse(service::RetryReason::OutcomeUnknown));
+        let removal = json!({ "action": "remove", "name": "a3", "since": 0 });
+        Connection::open(&world, Caller::Operator).await.post("/v1/machines", removal).await;
+        assert_eq!(world.nodes[0].received(), 0, "the change was begun with its note on one disk");
+    }
+}
