@@ -20,3 +20,7 @@ A change of the limit ends the debt. Rows after the stop that cannot be looked u
 ## Cost
 A change of a limit grants one second's burst. A run whose lookups time out still has exit status 2. A rerun that reaches a node which is still in debt can time out in its first part, and then rightly calls those rows unknown.
 The way out is to wait or to raise the limit. Replays of used IDs put the limit on transfers in debt in the same way.
+
+## What remains
+A model acting as a tester showed it with 1,010 rows at 50 reads a second. The first part's lookups are 20 s of that member's limit, so the next part cannot be answered within the command's 10 s,
+unless the node exceeds the limit or the command its timeout. A longer `--timeout` ends it. `the_part_after_a_stopped_batch_is_looked_up_in_time_under_a_low_limit_on_reads` is expected to fail.

@@ -14,7 +14,7 @@ After a loss, resending a file can pay a declined row as well as its replacement
 
 The notes belong to the cluster file's directory, so that they outlive a new file. A row is also refused if the recovery itself has paid it, because its replacement is probably in the same file.
 A decline is matched by its ID alone, since exact terms missed some ([clients-170](../bugs/clients-170-a-lost-decline-is-paid-with-other-terms.md)).
-A plain transfer of 1 is not noted: that is how step 3 uses an ID up, again after each change.
+A plain transfer of 1 to an account that does not exist is never refused: that is how step 3 uses an ID up, again after each change.
 
 ## What it does not cover
 Declines that were reported on another machine, by an earlier release, over HTTP or by a library, and declined returns. If the directory cannot be written, the command says so and goes on.

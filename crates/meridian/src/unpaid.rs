@@ -5,7 +5,7 @@
 //! file or script would then pay under both IDs. Only the bank's side can still know of the decline, so it is
 //! kept next to the cluster file, as a line with the ledger ID and the transfer ID. A decline holds for its ID
 //! under any terms. A conflict's line has the accounts and the amount too, because the transfer that owns
-//! the ID may have to be sent again.
+//! the ID may have to be sent again. If that is a hold with the very same ones, the line ends in `unheld`.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -13,10 +13,10 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use client::{CallError, Client, PaymentAnswer, ReadError};
+use client::{BalanceAnswer, CallError, Client, PaymentAnswer, ReadError};
 use config::Cluster;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{Outcome, PaymentStep, StepOutcome, Transfer};
+use ledger::{Outcome, PaymentStep, StepAction, StepOutcome, Transfer};
 use service::{PaymentHistory, PaymentReply, Reply};
 use uuid::Uuid;
 use wire::text;
@@ -59,14 +59,16 @@ impl Unpaid {
     }
 
     pub fn is_from_earlier_ledger(&self, step: &PaymentStep) -> bool {
-        !self.earlier.is_empty()
-            && !only_uses_up_its_id(step)
-            && [as_declined(step), as_conflict(step)].iter().any(|it| self.earlier.contains(it))
+        let lines = || [as_declined(step), as_conflict(step)].into_iter().chain(as_unheld(step));
+        !self.earlier.is_empty() && lines().any(|it| self.earlier.contains(&it))
     }
 
     /// Fails unless this ledger has refused each of these transfers for good too.
     pub async fn check(&self, client: &Client, steps: Vec<PaymentStep>) -> Result<()> {
         let danger = async |step: PaymentStep| {
+            if only_uses_up_its_id(client, &step).await? {
+                return Ok(None);
+            }
             let danger = match client.stored_answer(step).await? {
                 None => Some("would be paid now"),
                 Some(PaymentAnswer::Decided { result, .. })
@@ -117,9 +119,16 @@ impl Unpaid {
             }
             _ => return,
         };
-        if only_uses_up_its_id(step) {
-            return;
-        }
+        self.write(&transfer);
+    }
+
+    /// Notes a transfer whose ID is that of a hold on the same terms. What is not posted of that may be
+    /// paid under another ID.
+    pub fn note_twin_of_hold(&mut self, step: &PaymentStep) {
+        as_unheld(step).iter().for_each(|it| self.write(it));
+    }
+
+    fn write(&mut self, transfer: &str) {
         let open = || {
             let mut file = File::options().create(true).append(true).open(&self.path)?;
             file.write_all(b"\n").map(|()| file)
@@ -160,10 +169,13 @@ pub async fn paid_or_held(
     }
 }
 
-/// A plain transfer of 1 is how an ID is used up, which must be repeated after the next change.
-fn only_uses_up_its_id(step: &PaymentStep) -> bool {
+/// A plain transfer of 1 to an account that does not exist is how an ID is used up, which must be repeated
+/// after the next change.
+async fn only_uses_up_its_id(client: &Client, step: &PaymentStep) -> Result<bool, CallError> {
     let leg = step.payment.first_leg();
-    leg.amount.get() == 1 && *step == leg.into()
+    Ok(leg.amount.get() == 1
+        && *step == leg.into()
+        && matches!(client.balance(leg.credit).await?, BalanceAnswer::UnknownAccount))
 }
 
 fn as_declined(step: &PaymentStep) -> String {
@@ -173,4 +185,8 @@ fn as_declined(step: &PaymentStep) -> String {
 fn as_conflict(step: &PaymentStep) -> String {
     let Transfer { id, debit, credit, amount, .. } = step.payment.first_leg();
     format!("{} {debit} {credit} {}", text::of_id(id), amount.get())
+}
+
+fn as_unheld(step: &PaymentStep) -> Option<String> {
+    (!matches!(step.action, StepAction::Hold(..))).then(|| as_conflict(step) + " unheld")
 }

@@ -118,6 +118,30 @@ fn a_hold_that_was_posted_in_part_is_called_neither_paid_nor_unpaid() {
 }
 
 #[test]
+fn a_lost_hold_that_was_posted_in_part_and_a_lost_decline_of_1_are_not_paid_by_the_same_file() {
+    let dir = lab_where_account_12_has(900);
+    let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish();
+    let [held, penny] = [1, 2].map(|it| format!("0c0ffee0-0000-4000-8000-00000000000{it}"));
+    let hold = format!(
+        "transfer --member 7 --id {held} --debit 12 --credit 34 --amount 500 --hold-seconds 600"
+    );
+    dir.succeed("backup take --to backups --cluster lab.json");
+    run(&hold);
+    run(&format!("post {held} --member 8 --amount 100"));
+    run("accounts block 34");
+    let rows = format!("id,debit,credit,amount\n{held},12,34,500\n{penny},12,34,1\n");
+    fs::write(dir.path().join("rows.csv"), rows).unwrap();
+    let summary = &run("batch rows.csv --member 7").1["summary"];
+    assert!(["partly_paid", "declined"].iter().all(|it| summary[it]["rows"] == 1), "{summary}");
+
+    dir.succeed("lab restore --from backups --dir .");
+    let (status, report) = run("batch rows.csv --member 7");
+    let is_named = |id: &String| report["message"].as_str().is_some_and(|it| it.contains(id));
+    assert!(status == Some(2) && is_named(&held) && is_named(&penny), "{report}");
+    assert_eq!(run(&hold).1["outcome"], "held");
+}
+
+#[test]
 fn rows_after_a_stop_that_cannot_be_looked_up_are_not_called_possibly_paid() {
     let dir = lab_where_account_12_has(900);
     dir.succeed("limits set 7 --reads 1 --cluster lab.json");

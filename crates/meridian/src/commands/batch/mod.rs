@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{Amount, CutoffNumber, Outcome, PaymentStep, StepOutcome};
-use service::{Call, PaymentCall, Reply, RetryReason};
+use ledger::{CutoffNumber, Outcome, PaymentStep, StepAction, StepOutcome};
+use service::{Call, PaymentCall, PaymentHistory, Reply, RetryReason};
 use tempfile::SpooledTempFile;
 use wire::{BATCH_MAX, Problem};
 
@@ -125,14 +125,19 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
         };
         let was_resent = client.lost_answers() > lost_before;
         let twin = async |((_, step), answer): (&Row, &Result<Reply, NoAnswer>)| match answer {
-            Ok(Reply::Conflict) => amount_of_twin(&client, step).await,
+            Ok(Reply::Conflict) => twin_of(&client, step).await,
             _ => Ok(None),
         };
         let twins = stream::iter(part.iter().zip(&answers)).map(twin).buffered(LOOKUPS_IN_FLIGHT);
         let twins: Result<Vec<_>, CallError> = twins.try_collect().await;
         for (at, (row, answer)) in part.into_iter().zip(answers).enumerate() {
             match (&twins, answer) {
-                (Ok(twins), _) if let Some(paid) = twins[at] => tally.count_twin(row, paid)?,
+                (Ok(twins), _) if let Some(twin) = &twins[at] => {
+                    if matches!(twin.terms.action, StepAction::Hold(..)) {
+                        unpaid.note_twin_of_hold(&row.1);
+                    }
+                    tally.count_twin(row, twin.state().amount)?
+                }
                 (Err(CallError::LedgerChanged(change)), _) => return Err((*change).into()),
                 (Err(CallError::NoAnswer(error)), Ok(Reply::Conflict)) => {
                     tally.count(row, Err(error.clone()), false)?
@@ -212,12 +217,11 @@ async fn look_up(
     }
 }
 
-/// How much of the row's money its ID has moved or held under other terms, as when the file was sent
+/// The payment that has moved or held the row's money under other terms, as when the file was sent
 /// before with another choice of `--references`. Whoever is told that it is not paid may pay it twice.
-async fn amount_of_twin(client: &Client, row: &PaymentStep) -> Result<Option<Amount>, CallError> {
+async fn twin_of(client: &Client, row: &PaymentStep) -> Result<Option<PaymentHistory>, CallError> {
     let found = paid_or_held(client, *row).await?;
-    let twin = found.filter(|it| it.terms.payment.first_leg() == row.payment.first_leg());
-    Ok(twin.map(|it| it.state().amount))
+    Ok(found.filter(|it| it.terms.payment.first_leg() == row.payment.first_leg()))
 }
 
 /// A file has no holds, so each of its answers can be told as a plain transfer's.

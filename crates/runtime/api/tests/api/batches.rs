@@ -289,6 +289,22 @@ mod known_issues {
     use super::*;
 
     #[tokio::test]
+    #[should_panic(expected = "the client's time is up")]
+    async fn the_part_after_a_stopped_batch_is_looked_up_in_time_under_a_low_limit_on_reads() {
+        let world = World::start();
+        let limit = json!({ "limits": { "7": { "reads_per_s": 1 } } });
+        Connection::open(&world, Caller::Operator).await.post("/v1/policy", &limit).await;
+        let bank = Connection::open(&world, member(7)).await;
+        let look_up = async || bank.get(&format!("/v1/transfers/{}", uuid::Uuid::max())).await.0;
+        until(async || look_up().await == 429).await;
+        let transfers = Vec::from_iter((0..1_000).map(|id| order(id, 50 + id as u64, 2, 1)));
+        let batch = json!({ "transfers": transfers, "ordered": true });
+        until(async || bank.post("/v1/transfers/batch", &batch).await.0 == 200).await;
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        assert_ne!(look_up().await, 429, "the client's time is up");
+    }
+
+    #[tokio::test]
     #[should_panic(expected = "the replays used up the limit")]
     async fn a_batch_that_is_resent_whole_ends_under_a_rate_limit() {
         let world = World::start();
