@@ -238,6 +238,15 @@ pub fn read(
     }))
 }
 
+/// Whether the partition's first fallback has neither a checkpoint nor an entry. The disk then has nothing from
+/// before the outage.
+pub fn begin_with_an_empty_disk(data_dir: &DataDir, partition: PartitionId) -> io::Result<bool> {
+    let Some((_, dir)) = list(data_dir, partition)?.into_iter().next() else { return Ok(false) };
+    let mut frames = FrameReader::new(BufReader::new(File::open(dir.join(LOG))?))?;
+    let Header { checkpoint_index, entries, .. } = read_item(&mut frames)?;
+    Ok(checkpoint_index.is_none() && entries == 0)
+}
+
 /// Makes the fallback's checkpoint the partition's own again. The partition must have none.
 pub fn link_back(data_dir: &DataDir, partition: PartitionId, number: u64) -> io::Result<()> {
     let Some((_, dir)) = finished(data_dir, partition, number)? else { return Ok(()) };

@@ -31,7 +31,7 @@ pub fn delete(
     if logged.offset() <= files.archive.watermark().offset() {
         return Ok(Ok(()));
     }
-    if let Err(deferred) = check(storage, &files, logged) {
+    if let Err(deferred) = make_way(storage, &files, logged, false)? {
         return Ok(Err(deferred));
     }
     if !files.archive.store_index_through(logged.offset())? {
@@ -47,21 +47,34 @@ pub fn delete(
 /// catch up from a replica with a gap. So there the fallbacks give way, once nothing else is in the way.
 pub fn leave_gap_to_stores(storage: &Storage, files: &PartitionFiles) -> io::Result<bool> {
     let Some(watermark) = files.archive.watermark_above_gap() else { return Ok(false) };
-    let mut checked = check(storage, files, &watermark);
     // The outage is 0 until the node has said what it needs.
     let wanted = storage.fallbacks.wanted.lock().fallbacks;
-    if matches!(checked, Err(Deferred::Fallback))
-        && wanted.outage > 0
-        && !wanted.are_needed
-        && check_stores(storage, files, &watermark).is_ok()
-    {
-        fallback::release(storage, files.archive.partition)?;
-        checked = check(storage, files, &watermark);
-    }
-    if checked.is_err() {
+    if make_way(storage, files, &watermark, wanted.outage > 0 && !wanted.are_needed)?.is_err() {
         return Ok(false);
     }
     files.archive.offload(&watermark, &storage.reaper).map(|()| true)
+}
+
+/// As [`check`], but first deletes fallbacks that alone keep a gap open, if they `may_go` or began with an empty
+/// disk. Those would last until the site has caught up, which it cannot do while its new machines have gaps.
+fn make_way(
+    storage: &Storage,
+    files: &PartitionFiles,
+    logged: &Watermark,
+    may_go: bool,
+) -> io::Result<Result<(), Deferred>> {
+    let (checked, partition) = (check(storage, files, logged), files.archive.partition);
+    let was_empty =
+        || fallback::begin_with_an_empty_disk(&storage.data_dir, partition).is_ok_and(|it| it);
+    if matches!(checked, Err(Deferred::Fallback))
+        && files.archive.gap().is_some_and(|gap| gap.start < logged.offset())
+        && (may_go || was_empty())
+        && check_stores(storage, files, logged).is_ok()
+    {
+        fallback::release(storage, partition)?;
+        return Ok(check(storage, files, logged));
+    }
+    Ok(checked)
 }
 
 fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Result<(), Deferred> {

@@ -579,6 +579,25 @@ fn a_fallback_keeps_a_gap_open_only_while_its_site_may_lack_commits() {
     survivor.expect_to_recall(&sites.decisions);
 }
 
+/// A destroyed site's next machine is not replaced until this one is whole.
+#[test]
+fn the_fallback_of_an_empty_disk_keeps_no_gap_open() {
+    let (sites, mut new) = (Sites::offloaded(), Machine::blank());
+    new.stores = sites.machine.stores.clone();
+    new.start();
+    new.connect_to(&sites.machine);
+    new.log([entries(0, 2..2, 1)]);
+    new.submit(Job::KeepFallbacks(Fallbacks { outage: 5, are_needed: true }.into()));
+    new.submit(Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false });
+    let (mut is_fetched, mut is_whole) = (false, false);
+    while !(is_fetched && is_whole) {
+        let done = new.next().expect("the gap stays open");
+        is_fetched |= matches!(done, Done::Fetched(_));
+        is_whole |= matches!(done, Done::MissingHistory(_, 0));
+    }
+    new.expect_to_recall(&sites.decisions);
+}
+
 mod known_issues {
     use super::*;
 
