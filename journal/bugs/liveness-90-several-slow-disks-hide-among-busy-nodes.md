@@ -1,6 +1,6 @@
 # liveness-90: Several slow disks hide among busy nodes
 
-**Status:** Open. It costs time, and no answer is wrong.
+**Status:** Fixed.
 
 **Found by:** A model that read the fix of [replication-81](replication-81-a-slow-disk-hides-among-busy-nodes.md).
 
@@ -17,9 +17,15 @@ The witness's judgement of a site did not change. The fix took the whole issue o
 
 ## Fix
 
-None yet. The rule could cover the smallest set of slow disks, as `verdict::suspects` does. But a wrong removal in an overload costs capacity, or the second copy
-([liveness-41](liveness-41-an-overload-sidelines-busy-nodes.md)), so that needs measurements at full load on separate disks.
+The excuse ends after 3 s for any disks that are three times as slow as every part of the other nodes, if those are at least as many. The witness ends it likewise for a site that has fewer than two other machines.
+
+The first attempt went by which disks count as *slow*. Each removal makes the others measure that afresh, so the second disk's 3 s began again, and the first node came back. It now goes by the mean delays.
 
 ## Tests
 
-`two_slow_disks_among_busy_nodes_are_sidelined` and `slow_site_among_busy_nodes_is_evicted`, which are expected to fail.
+`two_slow_disks_among_busy_nodes_are_sidelined` and `slow_site_among_busy_nodes_is_evicted` were expected to fail, and pass unchanged.
+
+## Cost
+
+A site whose disks alone cannot carry an overload is now evicted after about four seconds over the threshold. Nothing was measured at full load on separate disks
+([liveness-41](liveness-41-an-overload-sidelines-busy-nodes.md)).

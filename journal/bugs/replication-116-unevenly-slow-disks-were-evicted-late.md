@@ -1,6 +1,6 @@
 # replication-116: A site whose disks were all too slow, but unevenly, was evicted after six seconds
 
-**Status:** Fixed, if the slow site has no leaders.
+**Status:** Fixed.
 
 **Found by:** A model that tested 7cc306b0 from outside.
 
@@ -13,8 +13,13 @@ An eviction waits six seconds if a fast node could take over a vote. `has_a_fast
 ## Fix
 That node must also be under the threshold, by the measure that `is_too_slow` uses.
 
+With leaders on the slow machines, answers were still slow for 3.6 s. The leader sidelined itself just before the eviction was due, and the witness ignored a sidelined leader's commits, although its handover took 1.6 s.
+They now count while its whole site is late. That left 2.6 s, because the handover to an equally slow neighbour went on after the eviction.
+A leader now gives such a handover up, unless it has already told the transferee to campaign.
+
 ## Test
-`site_with_unevenly_slow_disks_is_evicted_as_soon`, with the leaders in the other site. With leaders on the slow machines too, one simulated run still had slow answers for 2.7 s, amid three elections. That is open.
+`site_with_unevenly_slow_disks_is_evicted_as_soon`, with the leaders in the other site.
+`leaders_site_with_unevenly_slow_disks_is_evicted_as_soon` has them in the slow one. It allows a pause of two writes, as the script for a large site does. Its first draft allowed one.
 
 ## Cost
 If the fast node also stalls beyond the threshold during those six seconds, its site is evicted then.

@@ -45,6 +45,8 @@ scripts![
     distance_is_no_fault,
     bursts_hiccups_and_silences_remove_nothing,
     bursts_that_keep_all_nodes_busy_remove_nothing,
+    two_slow_disks_among_busy_nodes_are_sidelined,
+    slow_site_among_busy_nodes_is_evicted,
     slow_disk_among_busy_nodes_is_sidelined,
     machines_that_starve_together_remove_nothing,
     drained_site_is_not_left_to_serve_alone,
@@ -55,6 +57,7 @@ scripts![
     site_that_has_just_died_gets_no_grant,
     dead_voters_do_not_make_their_site_slow,
     evicted_site_need_not_wait_once_the_other_is_slow: ProductionRoles,
+    leaders_site_with_unevenly_slow_disks_is_evicted_as_soon,
     site_with_unevenly_slow_disks_is_evicted_as_soon: ProductionRoles,
     one_stall_beside_a_slightly_slow_link_evicts_nothing: ProductionRoles,
 ];
@@ -148,10 +151,20 @@ fn site_with_slow_disks_is_evicted(world: &mut World) {
 
 /// b1 is over three times as fast as its neighbours, but its vote would not bring commits under the threshold.
 fn site_with_unevenly_slow_disks_is_evicted_as_soon(world: &mut World) {
+    expect_eviction_for_uneven_disks(world, Site::B, B1, 1);
+}
+
+/// An answer may need the commits of two machines in turn.
+fn leaders_site_with_unevenly_slow_disks_is_evicted_as_soon(world: &mut World) {
+    let fastest = world.rng.pick(&[A1, A2, A3]);
+    expect_eviction_for_uneven_disks(world, Site::A, fastest, 2);
+}
+
+fn expect_eviction_for_uneven_disks(world: &mut World, site: Site, fastest: Nodes, writes: u32) {
     let (best, others) = (world.rng.millis(105..=120), world.rng.millis(400..=450));
-    world.slow_disks(B - B1, others);
-    world.slow_disks(B1, best);
-    world.expect_eviction(Some(Site::B), "to write faster", others + ms(200));
+    world.slow_disks(Nodes::of_site(site) - fastest, others);
+    world.slow_disks(fastest, best);
+    world.expect_eviction(Some(site), "to write faster", writes * others + ms(200));
 }
 
 /// Slow writes look the same as a stall that will pass, so an answer waits for those that it needs, until the eviction.
@@ -352,6 +365,26 @@ fn slow_disk_among_busy_nodes_is_sidelined(world: &mut World) {
     world.slow_disks(A1, ms(80));
     world.wait(5000..=5100);
     check!(world.sidelined() == A1, "a1 keeps its roles, although each of its writes takes 80 ms");
+}
+
+/// The others execute most of the time, but keep up with ease.
+fn two_slow_disks_among_busy_nodes_are_sidelined(world: &mut World) {
+    world.slow_turns(DATA, ms(3));
+    world.wait(3000..=3100);
+    world.slow_disks(A1 | B1, ms(80));
+    world.wait(8000..=8100);
+    check!(
+        world.sidelined() == A1 | B1,
+        "slow disks keep their roles, although each write takes 80 ms"
+    );
+}
+
+fn slow_site_among_busy_nodes_is_evicted(world: &mut World) {
+    world.slow_turns(DATA, ms(3));
+    world.wait(3000..=3100);
+    world.slow_disks(B, ms(120));
+    world.wait(8000..=8100);
+    check!(world.grant(W).number > 0, "site B still votes, although each write takes 120 ms");
 }
 
 /// All wait for a core, and one has the bad luck to wait far longer.

@@ -13,7 +13,6 @@ use super::duplicates::{
     settle_on_three_voters_and_freeze_two,
 };
 use crate::clock::ms;
-use crate::failure::check;
 use crate::faults::FOR_EVER;
 use crate::nodes::*;
 use crate::world::World;
@@ -47,8 +46,6 @@ known_issues![
     reverted_leader_meets_a_quorum_that_it_never_answered_since: ProductionRoles => "differs from the reference",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
-    two_slow_disks_among_busy_nodes_are_sidelined => "keep their roles",
-    slow_site_among_busy_nodes_is_evicted => "site B still votes",
     site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
 ];
 
@@ -57,26 +54,6 @@ fn site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms(world: &mut World) 
     let (site, sync) = (world.rng.pick(&Site::BOTH), world.rng.millis(100..=900));
     world.slow_disks(Nodes::of_site(site), sync);
     world.expect_eviction(Some(site), "to write faster", ms(200));
-}
-
-/// The others execute most of the time, but keep up with ease.
-fn two_slow_disks_among_busy_nodes_are_sidelined(world: &mut World) {
-    world.slow_turns(DATA, ms(3));
-    world.wait(3000..=3100);
-    world.slow_disks(A1 | B1, ms(80));
-    world.wait(8000..=8100);
-    check!(
-        world.sidelined() == A1 | B1,
-        "slow disks keep their roles, although each write takes 80 ms"
-    );
-}
-
-fn slow_site_among_busy_nodes_is_evicted(world: &mut World) {
-    world.slow_turns(DATA, ms(3));
-    world.wait(3000..=3100);
-    world.slow_disks(B, ms(120));
-    world.wait(8000..=8100);
-    check!(world.grant(W).number > 0, "site B still votes, although each write takes 120 ms");
 }
 
 /// Each has lost time against a peer, so they all begin again. They then wait for site B, as if their

@@ -20,7 +20,7 @@ use crate::topology::{Location, NodeId, Site};
 /// A node must suspect itself for this long before it acts. By then the peers that have shared its
 /// stall have said so, or are no longer fresh.
 const CONFIRM_FOR: Duration = Duration::from_millis(50);
-/// How long the others' load excuses the only slow disk. That outlasts a burst, and the readings' memory of it.
+/// How long the others' load excuses slow disks. That outlasts a burst, and the readings' memory of it.
 const DISK_EXCUSED_FOR: Duration = Duration::from_secs(3);
 /// A site must be too slow for this long before it is evicted, so that one stall does not cost the second copy.
 /// With the time to notice, that is about the second after which a disk counts as hung.
@@ -76,7 +76,7 @@ pub(super) struct Health {
     /// The sum of the logs' lengths, and when that last changed.
     logged: (u64, Option<Time>),
     suspected_since: Option<Time>,
-    only_slow_disk_since: Option<Time>,
+    slow_disks_since: Option<Time>,
     own: Probation,
     is_sidelined: bool,
     /// The sidelined peers, and the peers that led a group, as of the last tick.
@@ -303,18 +303,26 @@ impl ClusterView {
         (now - before.unwrap_or(now), !silent.covers(were_silent & close))
     }
 
-    fn judge_self(&mut self) {
-        let (me, now, was_sidelined) = (self.me, self.now(), self.health.is_sidelined);
-        if !was_sidelined && self.health.report.slow_parts().next().is_none() {
-            (self.health.suspected_since, self.health.only_slow_disk_since) = (None, None);
-            return;
-        }
-        let mut members = self.members();
-        let since = &mut self.health.only_slow_disk_since;
-        *since = verdict::has_the_only_slow_disk(&members, me).then(|| since.unwrap_or(now));
+    /// The members, who no longer count as busy once the slow disks have been such for `DISK_EXCUSED_FOR`.
+    fn members_without_excuse_for(&mut self, are_such: impl Fn(NodeSet) -> bool) -> Vec<Member> {
+        let (now, mut members) = (self.now(), self.members());
+        let since = &mut self.health.slow_disks_since;
+        *since = are_such(verdict::slow_disks(&members)).then(|| since.unwrap_or(now));
         if since.is_some_and(|since| now >= since + DISK_EXCUSED_FOR) {
             members.iter_mut().for_each(|it| it.report.busy_us = 0);
         }
+        members
+    }
+
+    fn judge_self(&mut self) {
+        let (me, now, was_sidelined) = (self.me, self.now(), self.health.is_sidelined);
+        if !was_sidelined && self.health.report.slow_parts().next().is_none() {
+            let disk = Duration::from_micros(self.health.report[Part::Disk].mean_us.into());
+            self.health.slow_disks_since.take_if(|_| disk < LATE_FROM);
+            self.health.suspected_since = None;
+            return;
+        }
+        let members = self.members_without_excuse_for(|slow| slow.has(me));
         let suspects = verdict::suspects(&members, me);
         let is_next = suspects.first() == Some(&me) && self.has_traffic();
         let health = &mut self.health;
@@ -363,7 +371,9 @@ impl ClusterView {
     }
 
     fn judge_sites(&mut self) {
-        let (now, members) = (self.now(), self.members());
+        let (now, sites) = (self.now(), Site::BOTH.map(|it| self.topology.at(Location::Site(it))));
+        let members =
+            self.members_without_excuse_for(|slow| sites.iter().any(|&it| (it - slow).len() < 2));
         // Without the grant, a node that explains the delay must first have its turn.
         let may_act = self.grant.holder().is_some()
             || self.has_traffic()

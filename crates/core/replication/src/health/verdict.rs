@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::gauge::LATE_FROM;
 use super::report::{Excess, Part, Report};
+use crate::topology::voters::NodeSet;
 use crate::topology::{NodeId, Site};
 
 /// A removal must promise to shorten the delay by this factor.
@@ -66,14 +67,19 @@ pub fn is_far_behind(members: &[Member], node: NodeId) -> bool {
     own.and_then(|it| it.slowness(&[Part::Execution])) >= Some(GAIN_MIN * delay_from_load(others))
 }
 
-/// Whether the node's disk is late on average, and far slower than any part of any other node. No load
-/// explains that for long, as every node writes about the same.
-pub fn has_the_only_slow_disk(members: &[Member], node: NodeId) -> bool {
-    let own = members.iter().find(|it| it.node == node && it.is_judged());
-    let others = members.iter().filter(|it| it.node != node && it.is_judged());
-    let rest = others.map(|it| GAIN_MIN * it.delay(CAUSES));
-    let least = rest.max().unwrap_or(u64::MAX).max(LATE_FROM.as_micros() as u64);
-    own.and_then(|it| it.slowness(&[Part::Disk])) >= Some(least)
+/// The nodes whose disks are late on average, and far slower than any part of the others, which are at least as
+/// many. No load explains that for long, as every node writes about the same.
+pub fn slow_disks(members: &[Member]) -> NodeSet {
+    // The mean outlasts the fresh start that follows each removal.
+    let disk = |it: &Member| it.delay(&[Part::Disk]);
+    let mut ranked: Vec<_> = members.iter().filter(|it| it.is_judged()).collect();
+    ranked.sort_by_key(|it| std::cmp::Reverse(disk(it)));
+    let stand_out = |&count: &usize| {
+        let rest = ranked[count..].iter().map(|it| GAIN_MIN * it.delay(CAUSES));
+        disk(ranked[count - 1]) >= rest.fold(LATE_FROM.as_micros() as u64, u64::max)
+    };
+    let count = (1..=ranked.len() / 2).rfind(stand_out).unwrap_or(0);
+    ranked[..count].iter().map(|it| it.node).collect()
 }
 
 /// How many nodes may be sidelined. The rest must be the majority, or they prove nothing.
@@ -141,7 +147,12 @@ pub fn is_too_slow(
     };
     let is_evidence = |it: &&Member| match it.is_excluded {
         true => it.report.commits >= suffices && (flaps || !could_vote),
-        false => it.report.commits >= suffices && it.leads && !it.is_sidelined,
+        // A handover takes several writes, and mends nothing if the leader's whole site is late.
+        false => {
+            it.report.commits >= suffices
+                && it.leads
+                && (!it.is_sidelined || is_site_late && it.site == site)
+        }
     };
     let readings = members.iter().filter(is_evidence).flat_map(|it| {
         [Part::Commits, Part::Link].map(|part| (it.report[part].mean_us, it.report[part].peak_ms))
