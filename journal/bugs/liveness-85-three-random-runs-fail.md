@@ -31,7 +31,8 @@ a1's clock was 11 s ahead when it was cloned, and the original's went on to 20 s
 
 ## Seed 3001859: the logs grow past 50,000 epochs
 
-Two nodes were 5,000 entries behind, under readers that never pause, with 50 kB/s for catching up. The ledger served. It is not traced, and takes minutes.
+Two nodes were 5,000 entries behind, under readers that never pause, with 50 kB/s for catching up. The ledger served. It is not traced.
+The seed passes under protocol 19, where its faults meet other situations. That shows no fix.
 
 **Second reading.** A model that wrote none of this replayed the three seeds, and agreed with each proof. It noted that the excuse for a clone does not compare the two claims, which alone can lose nothing.
 

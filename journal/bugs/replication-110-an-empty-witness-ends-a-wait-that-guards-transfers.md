@@ -21,3 +21,7 @@ A witness that is empty or admits a loss completes no poll while a site has rest
 ## Cost
 If the witness's disk is destroyed and a site restarts or freezes before the empty witness has rejoined, the ledger needs a recovery, and so a new ID.
 At first a half-written sector cost the same: see [replication-115](replication-115-half-a-sector-at-the-witness-needed-a-recovery.md).
+
+## Whether the other site can vouch
+A model acting as a tester met this wait with site A running throughout, where 45a28ac3 had resumed by itself. Site A cannot help. It sees the same silence whether site B and the witness are down, or serve without it and then lose their disks.
+So the wait stays, and the promise that service resumes by itself is weaker than it was: it now needs the witness's disk if a site has restarted.

@@ -24,3 +24,11 @@ The simulator's operator acts only if it sees for itself that a site has not rej
 
 ## Cost
 If a site holds the grant when the power fails and the witness's log is damaged, the ledger still needs a recovery. Only the lost position could show that this site's disks are its newest.
+
+## Why that wait stays
+Site A holds the grant in both of these histories, and site B is cut off.
+
+1. The power fails at T, and damages the witness's last write.
+2. Site A settles more after T, and the witness stores that position in its last write. The power fails and damages that write, and site A starts on its disks of T.
+
+All that can be read is the same. Resuming in the first therefore loses transfers in the second, which an intact witness would have prevented. A second copy of each position would tell them apart, at the price of a second fsync at the witness. We did not build that.

@@ -57,3 +57,6 @@ A node that gets the replica back keeps its log, and [starts again to read it](r
 
 The topology does not say which `Vacated` ended a move. So a learner's log can still go, if the group has made some other move and both histories have an entry of the same term at that index.
 The leader then has all that the log had committed. Storing that number would change the format of the topology. Nothing here was run on real processes.
+
+## The loss is no longer hidden
+After the adoption the histories are compared, and [the finding is stored](../decisions/405-every-node-stores-that-a-history-was-lost.md). The recovery that ends the wait is one that the loss needs anyway. No further attempt was made to refuse the topology.

@@ -1201,6 +1201,7 @@ mod known_issues {
         world.kill(OTHERS);
         world.start(ALL);
         world.run(SECOND);
+        assert!(world.machine(1).disk.summaries().knows_of_a_loss, "the loss is hidden");
         let has_its_replicas = (0..GROUPS).all(|group| world.node(1).holds_group(GroupId(group)));
         assert!(has_its_replicas, "a1 has adopted the lost moves");
     }

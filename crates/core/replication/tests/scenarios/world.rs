@@ -81,7 +81,7 @@ impl Disk {
         self.summaries().logs[&GroupId(0)].clone()
     }
 
-    fn summaries(&self) -> DiskSummary {
+    pub fn summaries(&self) -> DiskSummary {
         let checkpoints: Vec<_> = self
             .checkpoints
             .iter()
