@@ -26,6 +26,7 @@ scripts![
     stall_of_every_disk_causes_no_grant,
     site_dies_during_a_stall_of_every_disk,
     disk_that_is_short_of_reads_is_reported,
+    disk_on_which_only_scans_fail_is_reported,
     lookups_go_to_disks_that_have_time_or_are_refused,
     disk_that_cannot_read_stops_no_feed_or_statement: SixMachines,
     site_whose_disks_cannot_read_serves_feeds_from_the_other,
@@ -183,6 +184,25 @@ fn site_dies_during_a_stall_of_every_disk(world: &mut World) {
     world.kill(site);
     world.run(ms(400));
     world.expect_service_at(DATA - site);
+}
+
+fn disk_on_which_only_scans_fail_is_reported(world: &mut World) {
+    world.quiesce();
+    world.overload_disk(B3.id(), 100);
+    let account = world.clients.workload.probe_account(P0);
+    let member =
+        world.invariants.reference(P0).ledger().account(account).expect("it is open").member;
+    for _ in 0..20 {
+        let feed = FeedQuery { member, after: Cursor::default(), limit: 10 };
+        world.call(B3.id(), service::Caller::Operator, Call::Feed(feed));
+        world.run(ms(100));
+    }
+    world.expect_reason(A1, "b3 to keep up with scans");
+    world.heal();
+    world.expect("the status no longer names b3", |world| {
+        world.node(A1.id()).is_some_and(|it| it.status().waiting_for.is_empty())
+    });
+    world.resume();
 }
 
 fn disk_that_is_short_of_reads_is_reported(world: &mut World) {
