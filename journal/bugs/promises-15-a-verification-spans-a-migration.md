@@ -18,8 +18,12 @@ Four tries with real migrations did not reproduce it either. The restarted nodes
 A process gives evidence only for a verification that it heard of before that began. It answers any other with 409 `verification_interrupted`. A migration stops every node, so no verification
 has evidence from two releases, whichever command asks.
 
+After its timeout, the command used to stop saying that the verification had begun. A node that restarted then, and whose first answer was lost, could still give evidence.
+It now goes on saying so. Only a node that still awaits a replica is asked otherwise, and any failure then ends that node's part.
+
 ## Test
 `a_node_that_has_restarted_gives_no_evidence_for_an_earlier_verification`. It fails without the fix.
+`no_evidence_is_taken_from_a_process_that_started_after_the_verification` covers the command.
 
 ## Cost
-A node that restarts during a verification always makes it incomplete.
+A node that restarts during a verification always makes it incomplete. A long verification has an audit entry for each hour.

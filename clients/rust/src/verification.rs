@@ -73,7 +73,10 @@ pub async fn verify(
             progress(bytes.iter().map(|it| it.0).sum(), bytes.iter().map(|it| it.1).sum());
         };
         let last = match first {
-            Ok(_) => follow(&endpoint, request(&endpoint), options.timeout, on_answer).await,
+            Ok(_) => {
+                follow(|it| ask(&endpoint, it), request(&endpoint), options.timeout, on_answer)
+                    .await
+            }
             Err(failure) => Err(failure.why),
         };
         (endpoint.name, last)
@@ -81,16 +84,20 @@ pub async fn verify(
     Ok(join_all(endpoints.into_iter().zip(firsts).enumerate().map(follow)).await)
 }
 
-async fn follow(
-    endpoint: &Endpoint,
+async fn follow<Answer: Future<Output = Result<Verification, Failure>>>(
+    ask: impl Fn(VerifyRequest) -> Answer,
     request: VerifyRequest,
     timeout: Duration,
     on_answer: impl Fn(&Verification),
 ) -> Result<Verification, AttemptError> {
     let (began, mut answered_at) = (Instant::now(), Instant::now());
+    let mut awaits_none = false;
     loop {
         let is_within_timeout = began.elapsed() < timeout;
-        match ask(endpoint, VerifyRequest { begin: is_within_timeout, ..request.clone() }).await {
+        // A restarted node refuses only a request with `begin`. Its evidence could be another release's,
+        // and would then differ from the others' although all are sound.
+        let begin = is_within_timeout || awaits_none;
+        match ask(VerifyRequest { begin, ..request.clone() }).await {
             Ok(answer)
                 if answer.under_way == 0 && (answer.awaited.is_empty() || !is_within_timeout) =>
             {
@@ -98,10 +105,10 @@ async fn follow(
             }
             Ok(answer) => {
                 on_answer(&answer);
-                answered_at = Instant::now();
+                (answered_at, awaits_none) = (Instant::now(), answer.awaited.is_empty());
             }
             Err(Failure { status: Some(StatusCode::CONFLICT), why, .. }) => return Err(why),
-            Err(failure) if answered_at.elapsed() >= timeout => return Err(failure.why),
+            Err(failure) if !begin || answered_at.elapsed() >= timeout => return Err(failure.why),
             Err(_) => {}
         }
         sleep((began.elapsed() / 4).clamp(GAP_MIN, GAP_MAX)).await;
@@ -111,4 +118,38 @@ async fn follow(
 async fn ask(endpoint: &Endpoint, request: VerifyRequest) -> Result<Verification, Failure> {
     let body = serde_json::to_vec(&request).expect("a request is plain data");
     Ok(endpoint.call_json(Method::POST, "/v1/verification", body).await?.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// The node restarts after the timeout, and its first answer is lost.
+    #[tokio::test(start_paused = true)]
+    async fn no_evidence_is_taken_from_a_process_that_started_after_the_verification() {
+        for awaited in [vec![], vec![PartitionId(0)]] {
+            let (timeout, has_heard) = (Duration::from_secs(20), Cell::new(false));
+            let restart = Instant::now() + 2 * timeout;
+            let node = async |request: VerifyRequest| {
+                let lost = Failure::from(crate::attempt_error::silent());
+                if Instant::now() < restart {
+                    Ok(Verification {
+                        under_way: 1,
+                        awaited: awaited.clone(),
+                        ..Default::default()
+                    })
+                } else if has_heard.get() {
+                    Ok(Verification::default())
+                } else {
+                    has_heard.set(!request.begin);
+                    Err(lost)
+                }
+            };
+            let (id, mb_per_s) = (VerifyId(1), NonZeroU16::MIN);
+            let request = VerifyRequest { id, begin: false, mb_per_s, skip_old: Vec::new() };
+            assert!(follow(&node, request, timeout, |_| {}).await.is_err());
+        }
+    }
 }
