@@ -88,6 +88,11 @@ pub fn issue(
         let roles = roles_for(holder, asked, &earlier)?;
         return sign_request(&mut cluster, (holder, roles), &request, days, is_rotation);
     }
+    for holder in holders.difference(&without_certificate).filter(|_| !is_rotation) {
+        remark(format!(
+            "note: {holder} keeps its certificate; `meridian certs rotate` replaces it"
+        ));
+    }
     let (mut due, mut operators) =
         (if is_rotation { holders.clone() } else { without_certificate }, Vec::new());
     for holder in &holders {
