@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,8 +37,10 @@ type Lab struct {
 	snapshots             map[string][]string // copies of each machine's earlier disks
 	recoveries            int
 	processes             Processes
-	ledgerEnds            sync.Map // for each ledger ID, when the disaster that ended it began
-	interrupted           sync.Map // the targets that have been stopped, paused or exchanged
+	ledgerEnds            sync.Map    // for each ledger ID, when the disaster that ended it began
+	benchesUnderWay       sync.Map    // the IDs of the ledgers whose bench has had an answer, or has ended
+	isLoading             atomic.Bool // whether addLoad runs
+	interrupted           sync.Map    // the targets that have been stopped, paused or exchanged
 
 	needsCleanLogs bool // whether the faults give no node a reason to report an error or damage
 }

@@ -30,7 +30,7 @@ var recoverySteps = []string{"stopping and sealing", "writing the new ledger ID"
 var verdictLine = regexp.MustCompile(`No acknowledged transfer can be lost|acknowledged since (\S+) may be LOST|of any age may be LOST`)
 
 func (l *Lab) disasters() []Fault {
-	return []Fault{
+	disasters := []Fault{
 		func(node string) { l.losePowerAnd(node) },
 		func(node string) { l.losePowerAnd(l.site(siteOf(node))...) },
 		func(node string) { l.losePowerAnd(node, l.nodeIn(otherSite(node)), "witness") },
@@ -38,6 +38,13 @@ func (l *Lab) disasters() []Fault {
 		l.loseAllButTwoOfTheHolder,
 		l.loseASiteAndTheWitness,
 	}
+	for place, strike := range disasters {
+		disasters[place] = func(node string) {
+			l.awaitTheBench(readClusterFile(l.file()).ID)
+			strike(node)
+		}
+	}
+	return disasters
 }
 
 // endLedger injects the fault after which the present ledger never serves again, and notes when that began.

@@ -18,32 +18,33 @@ import (
 
 const loadPasses = "the background load passes its own check"
 
-// A bench opens its accounts and its connections before it sends a transfer. It is allowed this long for that.
-const benchSetupMax = int64(5 * time.Second)
+// A disaster waits this long for the first answer to the ledger's bench.
+const firstAnswerMax = 2 * time.Minute
 
-// While its load runs, a bench prints a line each second that begins with the whole seconds since the load started.
-var benchProgressLine = regexp.MustCompile(`(?m)^ *(\d+) s `)
+// While its load runs, a bench prints a line each second, with the rate of final answers.
+var benchWasAnswered = regexp.MustCompile(`(?m)^ *\d+ s +[1-9]\d* transfers/s`)
 
-// Bench holds the times of one run of `meridian bench`.
+// Bench watches one run of `meridian bench`.
 type Bench struct {
-	launched int64
-	// The load started at this time or earlier. It is `never` until the bench has printed a line of progress.
-	loadStartedBy int64
+	printed  []byte
+	answered func()
 }
 
 // Write receives the bench's standard error as it is printed.
 func (b *Bench) Write(text []byte) (int, error) {
-	for _, line := range benchProgressLine.FindAllSubmatch(text, -1) {
-		elapsed := time.Duration(must(strconv.Atoi(string(line[1])))) * time.Second
-		b.loadStartedBy = min(b.loadStartedBy, now()-int64(elapsed))
+	if b.printed = append(b.printed, text...); benchWasAnswered.Match(b.printed) {
+		b.printed = nil
+		b.answered()
 	}
 	return len(text), nil
 }
 
-// wasConnectingAt reports whether the bench had opened its accounts in time, but had not yet started its load, when the
-// disaster struck. A bench that the nodes refuse does not qualify, because it starts its load without connections.
-func (b *Bench) wasConnectingAt(disaster int64) bool {
-	return disaster < b.launched+benchSetupMax && disaster < b.loadStartedBy && b.loadStartedBy != never
+// awaitTheBench keeps a disaster from ending a ledger while its bench has no answer yet, which would fail the bench.
+func (l *Lab) awaitTheBench(ledger string) {
+	eventually(firstAnswerMax, func() bool {
+		_, isUnderWay := l.benchesUnderWay.Load(ledger)
+		return isUnderWay || !l.isLoading.Load()
+	})
 }
 
 // wasAtWorstSlow reports whether a bench ran to its end, and found nothing wrong but its pace, which faults are bound to
@@ -66,12 +67,11 @@ func wasAtWorstSlow(bench CommandResult, ledgerHasEnded bool) bool {
 // addLoad runs `meridian bench` once in each ledger, because a bench does not continue in a newer ledger. It returns
 // whether every bench was at worst slow, and every history passed `meridian check`, which fails a history that has no
 // final answer.
-//
-// One kind of history is excused: an empty one, from a bench that was still connecting when a disaster ended its
-// ledger. A bench records unanswered requests too, so that bench sent no transfer and no read.
 func (l *Lab) addLoad(dir string, until time.Time) bool {
 	var runs sync.WaitGroup
 	var hasFailed atomic.Bool
+	l.isLoading.Store(true)
+	defer l.isLoading.Store(false)
 	for ledger := ""; time.Until(until) > time.Second; time.Sleep(200 * time.Millisecond) {
 		present := readClusterFile(l.file()).ID
 		accepted, _ := os.ReadFile(filepath.Join(dir, ledgerFile))
@@ -81,7 +81,8 @@ func (l *Lab) addLoad(dir string, until time.Time) bool {
 		ledger = present
 		runs.Go(func() {
 			name, left := filepath.Join(dir, "load-"+present), strconv.Itoa(int(time.Until(until).Round(time.Second).Seconds()))
-			bench := Bench{launched: now(), loadStartedBy: never}
+			bench := Bench{answered: func() { l.benchesUnderWay.Store(present, true) }}
+			defer bench.answered()
 			result := meridianWatched(length()+2*grace, &bench, "bench", "--json", "--cluster", l.file(), "--accounts", "20000",
 				"--rate", strconv.Itoa(*load), "--seconds", left, "--history", name+".history")
 			disaster, hasEnded := l.ledgerEnds.Load(present)
@@ -89,12 +90,8 @@ func (l *Lab) addLoad(dir string, until time.Time) bool {
 				hasFailed.Store(true)
 			}
 			judging := meridian("check", name+".history")
-			times := fmt.Sprintf("%+v, disaster: %v", bench, disaster)
-			check(os.WriteFile(name+".txt", fmt.Appendln(nil, result, judging, times), 0o644))
-			isEmpty := judging.Status == 2 && strings.Contains(judging.Stderr, "checking 0 events\n")
-			if isEmpty && hasEnded && bench.wasConnectingAt(disaster.(int64)) {
-				fmt.Fprintf(os.Stderr, "ledger %s had no background load: it ended while the bench was connecting\n", present)
-			} else if judging.Status != 0 {
+			check(os.WriteFile(name+".txt", fmt.Appendln(nil, result, judging, "disaster:", disaster), 0o644))
+			if judging.Status != 0 {
 				hasFailed.Store(true)
 			}
 		})

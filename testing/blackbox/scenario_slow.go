@@ -63,14 +63,25 @@ func (d *Scene) fillAllDisks() {
 	d.pay(d.client, d.client.anyNode(), old)
 	d.do("fill-disk all --leave-mb 1000")
 	var probes []Ask
+	awaitReturn := func(node string, limit time.Duration) {
+		d.log("was-sidelined", node)
+		hasReturned := eventually(limit, func() bool { s := d.status(); return s.Mode != "" && !s.isSidelined(node) })
+		d.require(hasReturned, sidelinedNodeReturns, node)
+	}
 	question := func(node string) {
 		var answers [3]*Call
-		holds := eventually(failoverWithin, func() bool {
+		keepsTheRule := func() bool {
 			probes = append(probes, fromHot())
 			answers[0] = d.client.attempt(node, "probe", probes[len(probes)-1:], false)[0]
 			answers[1], answers[2] = d.client.attempt(node, "probe", []Ask{old}, false)[0], d.client.send(balanceOf(hot), node)
 			return answers[0].Got.Reason == "disk_full" && answers[1].Got.Replayed && answers[2].HTTP == 200
-		})
+		}
+		holds := eventually(failoverWithin, keepsTheRule)
+		// A lack of CPU can sideline a node at any time.
+		if !holds && d.status().isSidelined(node) {
+			awaitReturn(node, sidelinedMax)
+			holds = eventually(failoverWithin, keepsTheRule)
+		}
 		d.require(holds, reserveRefusesOnlyNewSteps, answers)
 	}
 	for _, node := range slices.DeleteFunc(slices.Clone(d.nodes), before.isSidelined) {
@@ -78,9 +89,7 @@ func (d *Scene) fillAllDisks() {
 	}
 	for _, node := range d.nodes {
 		if before.isSidelined(node) {
-			d.log("was-sidelined", node)
-			hasReturned := eventually(time.Until(returnsBy), func() bool { s := d.status(); return s.Mode != "" && !s.isSidelined(node) })
-			d.require(hasReturned, sidelinedNodeReturns, node)
+			awaitReturn(node, time.Until(returnsBy))
 			question(node)
 		}
 	}
