@@ -32,7 +32,8 @@ impl Drill {
             Self::ReplaceMachine => pause(150),
             Self::WitnessLoss | Self::AddAndRemove => pause(100),
             Self::RollingRestart => pause(50),
-            Self::SlowLeader | Self::Stutter | Self::SlowDisk | Self::SlowFollower => {
+            Self::SlowDisk => Limits { slow: Some(250), ..Limits::default() },
+            Self::SlowLeader | Self::Stutter | Self::SlowFollower => {
                 Limits { slow: Some(500), ..Limits::default() }
             }
             Self::SlowSite | Self::SlowLink | Self::LossyLink | Self::ThinLink => {

@@ -40,6 +40,8 @@ pub struct Clients {
     pub predecessors: Predecessors,
     /// When the link between the sites was cut and healed.
     pub cuts: Vec<(Time, checker::Fault)>,
+    /// When an operator first asked for the newest rules, or `Time::MAX`.
+    pub upgrade_asked_at: Time,
     /// When the next new request is made, or `Time::MAX` while the load is stopped.
     pub next_request: Time,
     pending: Vec<PendingRequest>,
@@ -77,6 +79,7 @@ impl Clients {
             calls: Vec::new(),
             predecessors: Predecessors::default(),
             cuts: Vec::new(),
+            upgrade_asked_at: Time::MAX,
             next_request: Time::MAX,
             pending: Vec::new(),
             due: Time::MAX,

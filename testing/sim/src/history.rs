@@ -4,7 +4,7 @@ use checker::{
     AdminAttempt, AdminRequest, Answer, Attempt, Checker, Event, Request, Site, StepAnswer,
     StepAttempt, Verdict,
 };
-use ledger::{AdminAction, Change, TransferId};
+use ledger::{AdminAction, Change, Rules, TransferId};
 use service::{Call, Caller, MemberCall, PaymentCall, Reply};
 
 use crate::clients::Sent;
@@ -22,6 +22,9 @@ impl World<'_> {
             self.clients.cuts.iter().map(|(at, fault)| Event::Fault((*at).into(), fault.clone()));
         let calls = self.clients.calls.iter().flat_map(events);
         let mut checker = Checker::default();
+        if self.setup.first_rules < Rules::V5 {
+            checker.had_rules_before_5_until(self.clients.upgrade_asked_at.into());
+        }
         openings.chain(cuts).chain(calls).for_each(|event| checker.record(&event));
         self.readers.history.iter().for_each(|event| checker.record(event));
         checker.record(&Event::WholeLedger);

@@ -47,8 +47,9 @@ pub fn free_numbers() -> impl Iterator<Item = AccountId> {
     (100..105).map(party)
 }
 
-pub fn give_quota(member: MemberId) -> Call {
-    let id = TransferId(2 * FIRST_ID + u128::from(member.get()));
+/// Each loss pauses the openings until the quota is set again, so the call has a new ID after each.
+pub fn give_quota(member: MemberId, losses: usize) -> Call {
+    let id = TransferId(2 * FIRST_ID + ((losses as u128) << 16) + u128::from(member.get()));
     Call::AdminOp(AdminOp::new(id, AdminAction::Change(Change::SetQuota(member, QUOTA))).into())
 }
 
@@ -96,7 +97,7 @@ impl PaymentWorkload {
         *self.begun.push_mut(step.expect("no leg credits the payer"))
     }
 
-    fn next(&mut self, now: Timestamp, rng: &mut SimRng) -> (Caller, Call) {
+    fn next(&mut self, now: Timestamp, losses: usize, rng: &mut SimRng) -> (Caller, Call) {
         let lately = &self.begun[self.begun.len().saturating_sub(rng.pick(&[1, 3, 6, 999]))..];
         let earlier = (!lately.is_empty() && rng.percent(75)).then(|| rng.pick(lately));
         let Some(step @ PaymentStep { payment, .. }) = earlier else {
@@ -136,7 +137,7 @@ impl PaymentWorkload {
             (3, of_member(MemberCall::Unblock(either, revision))),
         ];
         if rng.percent(5) {
-            return (Caller::Operator, give_quota(member));
+            return (Caller::Operator, give_quota(member, losses));
         }
         let (account, call) = rng.weighted(&calls.each_ref().map(|(weight, it)| (*weight, it)));
         (caller(*account, rng), call.clone())
@@ -197,9 +198,15 @@ impl World<'_> {
         all
     }
 
+    /// How many of the recoveries that led to the active ledger may have lost something.
+    pub fn losses(&self) -> usize {
+        self.topology.log_cuts().iter().filter_map(node::loss::Loss::of).count()
+    }
+
     pub fn next_payment(&mut self) -> Option<(Caller, Call)> {
+        let losses = self.losses();
         let (payments, now) =
             (self.clients.payments.as_mut()?, WallClock::synchronized(0).shows(self.now));
-        Some(payments.next(now, self.streams.of(Purpose::Payments)))
+        Some(payments.next(now, losses, self.streams.of(Purpose::Payments)))
     }
 }

@@ -53,6 +53,9 @@ impl Plan {
         }
         setup.rotates_roles &=
             !self.production_roles && !self.script.is_some_and(Script::needs_production_roles);
+        if self.script.is_some_and(Script::needs_a_long_dedup_window) {
+            setup.tuning.dedup_window = ledger::Partition::DEDUP_WINDOW;
+        }
         setup.tuning.replication.removed = self.removed;
         let mut world = World::new(setup, seed, &mut trace);
         say!(world, Events, "{:?}", world.setup);

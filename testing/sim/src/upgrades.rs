@@ -24,6 +24,7 @@ impl World<'_> {
 
     pub fn ask_for_upgrade(&mut self, nodes: Nodes) {
         say!(self, Events, "an operator ASKS {nodes} for the newest rules");
+        self.clients.upgrade_asked_at = self.clients.upgrade_asked_at.min(self.now);
         nodes.iter().for_each(|node| self.give(node, Input::Upgrade(to_the_newest())));
     }
 

@@ -14,17 +14,24 @@ fn await_service(dir: &TestDir) {
 #[test]
 fn the_sites_connect_after_a_power_loss_over_a_link_of_300_ms() {
     let dir = TestDir::with_lab();
+    dir.succeed("evict --over-ms 0 --cluster lab.json");
     dir.succeed("lab kill all --dir .");
     dir.succeed("lab degrade a:b --delay-ms 150 --dir .");
     for target in ["a", "b1", "b2", "witness"] {
         dir.succeed(&format!("lab start {target} --dir ."));
     }
-    until(|| {
-        let status = status_at(&dir, "b1");
-        status["nodes"].as_array().into_iter().flatten().filter(|it| it["up"] == true).count() == 6
-    });
+    for node in ["a1", "a2", "a3", "b1", "b2", "witness"] {
+        until(|| {
+            let status = status_at(&dir, node);
+            status["nodes"].as_array().into_iter().flatten().filter(|it| it["up"] == true).count()
+                == 6
+        });
+    }
+    // After a power loss the ledger waits for every disk. It must then go on without b3 again.
     dir.succeed("lab start b3 --dir .");
     await_service(&dir);
+    dir.succeed("lab kill b3 --dir .");
+    dir.succeed("transfer --debit 1 --credit 2 --amount 1 --timeout 60 --cluster lab.json");
 }
 
 #[test]

@@ -28,6 +28,8 @@ struct Decline {
 /// What the first pass, over the IDs, hands to the second pass, over the accounts.
 #[derive(Debug, Default)]
 pub(super) struct Accounts {
+    /// Until then, no hold reserves room.
+    pub reservations_from: Time,
     shards: Shards<AccountShard>,
     pub settings: AccountSettings,
     /// The sum of the acknowledged fundings.
@@ -82,7 +84,10 @@ impl Accounts {
     }
 
     pub fn enter_reservation(&mut self, account: AccountId, amount: Amount, open: Span) {
-        self.of(account).reservations.entry(account).or_default().push((amount, open));
+        let open = Span { from: open.from.max(self.reservations_from), ..open };
+        if open.from <= open.to {
+            self.of(account).reservations.entry(account).or_default().push((amount, open));
+        }
     }
 
     /// Records a decline. `account` is the debit account if the reason was insufficient funds, and

@@ -81,6 +81,12 @@ impl Checker {
         }
     }
 
+    /// States that earlier rules were in force at least until then. By those a hold reserves no room, so it
+    /// explains no overflow and no refusal to close its payee.
+    pub fn had_rules_before_5_until(&mut self, time: Time) {
+        self.accounts.reservations_from = time;
+    }
+
     pub fn verdict(self) -> Verdict {
         let Self {
             by_debit,

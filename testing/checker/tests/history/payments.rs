@@ -270,3 +270,21 @@ fn a_notice_is_missing_or_shown_twice() {
         lines.push(feed_ends(8));
     });
 }
+
+#[test]
+fn a_hold_explains_an_overflow_only_from_rules_5() {
+    let mut hold = life().swap_remove(HOLD);
+    hold["call"]["begin"]["legs"][0]["credit"] = json!("90");
+    let mut history = events(
+        "account 90 of 8 has 9223372036854775747 limit 0
+         20-25 7@a t2 1>90 5 => overflow time 600",
+    );
+    history.extend(read_lines(hold.to_string().as_bytes()).map(Result::unwrap));
+    for (switched_at, violations) in [(0, 0), (22, 0), (30, 1)] {
+        let mut checker = meridian_checker::Checker::default();
+        checker.had_rules_before_5_until(meridian_checker::Time(switched_at));
+        history.iter().for_each(|event| checker.record(event));
+        let verdict = checker.verdict();
+        assert_eq!(verdict.violations(), violations, "{verdict:?}");
+    }
+}

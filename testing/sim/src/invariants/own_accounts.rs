@@ -66,7 +66,7 @@ impl World<'_> {
                 earlier(sent).next().is_none() && (opened == QUOTA || !self.had_quota(member, sent))
             }
             (MemberCall::Open(_), MemberReply::Refused(OwnRefusal::OpeningsPaused)) => {
-                self.topology.log_cuts().iter().any(|cut| node::loss::Loss::of(cut).is_some())
+                earlier(sent).next().is_none() && self.losses() > 0 && !self.had_quota(member, sent)
             }
             (MemberCall::Block(..), &MemberReply::Changed { block_revision: Some(told), .. }) => {
                 told % 2 == 1 && (known..=revision).contains(&told)
@@ -91,8 +91,9 @@ impl World<'_> {
         }
     }
 
+    /// Whether its quota had been set since the last loss.
     fn had_quota(&self, member: MemberId, before: Time) -> bool {
-        let call = crate::payment_workload::give_quota(member);
+        let call = crate::payment_workload::give_quota(member, self.losses());
         self.clients.calls.iter().any(|sent| {
             sent.call == call && matches!(sent.reply, Some((at, Reply::Changed { refusal: None, .. })) if at < before)
         })

@@ -302,24 +302,38 @@ impl World<'_> {
         );
     }
 
-    /// Healing leaves the wall clocks alone. While a status says that holds wait for them, an operator does
-    /// what it asks: sets them right, and if that is not enough, restarts the nodes.
+    /// Healing leaves the wall clocks alone. An operator acts only if a status says that holds wait for them,
+    /// and does only what it asks: sets the wrong ones right, and then perhaps restarts two data nodes.
     pub fn settle_doubts_about_the_time(&mut self) {
-        let is_asked = |world: &mut Self| {
-            world.run(crate::clock::ms(300));
+        const HOLDS_WAIT: &str = "so holds, and steps";
+        const RESTART: &str = "restart two data nodes";
+        let says = |world: &Self, words: &str| {
             let nodes = world.machines.iter().filter_map(|it| it.node());
-            nodes
-                .flat_map(|it| it.status().waiting_for)
-                .any(|it| it.contains("so holds, and steps"))
+            nodes.flat_map(|it| it.status().waiting_for).any(|it| it.contains(words))
         };
         let has_wrong_clocks =
             self.machines.iter().filter(|it| it.has_had_a_wrong_clock).count() > 1;
-        if self.clients.payments.is_some() && has_wrong_clocks && is_asked(self) {
-            self.setup.nodes.iter().for_each(|node| self.set_wall_clock(node, 0, 100));
-            if is_asked(self) {
-                self.restart(self.running() & DATA);
+        if self.clients.payments.is_none() || !has_wrong_clocks {
+            return;
+        }
+        self.run(crate::clock::ms(300));
+        if !says(self, HOLDS_WAIT) {
+            return;
+        }
+        let lead =
+            |node| WallClock::lead_ms(self.machine(node).wall_clock.shows(self.now), self.now);
+        let wrong = self.setup.nodes.those(|node| lead(node).abs() > WallClock::ERROR_MAX_MS);
+        wrong.iter().for_each(|node| self.set_wall_clock(node, 0, 100));
+        self.run(crate::clock::ms(300));
+        self.await_that("holds go on, or the status asks for restarts", |world| {
+            !says(world, HOLDS_WAIT) || says(world, RESTART)
+        });
+        if says(self, RESTART) {
+            for node in (self.running() & DATA).iter().take(2) {
+                self.restart(node.into());
                 self.await_that("the cluster is back to normal", Self::is_normal);
             }
+            self.await_that("holds go on after two restarts", |world| !says(world, HOLDS_WAIT));
         }
     }
 

@@ -190,11 +190,16 @@ fn holder_is_cut_from_the_witness_as_reads_arrive(world: &mut World) {
     world.resume();
 }
 
+/// Site B is evicted, so only its contact lets site A serve, and not its votes.
 fn holder_reaches_the_other_site_and_not_the_witness(world: &mut World) {
     lose_site_b(world);
+    world.evict(Site::B);
     world.kill(W);
-    world.start(B);
+    world.start(B1);
+    world.expect_refusal_in_isolation_at(A);
+    world.start(B - B1);
     world.expect_service_at(A);
+    world.expect_voters(A);
 }
 
 /// To site A and b1, this is the same as if a recovery had given them up, and had converted the others.

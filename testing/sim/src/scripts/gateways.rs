@@ -24,6 +24,7 @@ scripts![
     unanswered_opening_is_sent_ever_more_seldom,
     transfers_that_a_leader_drops_are_sent_again,
     slow_commits_do_not_cap_the_rate,
+    slow_commits_do_not_cap_the_rate_of_transfers: LongDedupWindow,
     flood_of_replays_does_not_take_one_whole_poll,
     opening_with_a_copy_in_the_log_is_not_told_of_a_refusal,
     opening_is_told_of_its_refusal_although_every_commit_is_slow,
@@ -118,12 +119,7 @@ fn unanswered_opening_is_sent_ever_more_seldom(world: &mut World) {
 /// Four calls at a time, of 80 ms or more each, would be a tenth of what arrives. They are reads that
 /// are forbidden after their barrier, because the simulator's small dedup window would cap transfers.
 fn slow_commits_do_not_cap_the_rate(world: &mut World) {
-    world.quiesce();
-    world.setup.tuning.concurrency_min = 4;
-    world.restart(ALL);
-    world.reach("a1 leads again", |world| world.is_normal() && world.p0_replica(A1).leads);
-    world.quiesce();
-    (DATA & world.setup.nodes).iter().for_each(|node| world.slow_disk(node, ms(80)));
+    begin_with_four_calls_at_a_time_and_slow_disks(world);
     let read = Call::Balance(world.clients.workload.probe_account(P0));
     let strangers =
         (1000..1750_u64).map(|it| Caller::Member(it.try_into().expect("a valid member")));
@@ -136,6 +132,27 @@ fn slow_commits_do_not_cap_the_rate(world: &mut World) {
     let is_answered = |&&call: &&_| world.clients.reply(call) == Some(&Reply::Forbidden);
     let answered = calls.iter().filter(is_answered).count();
     check!(answered == calls.len(), "only {answered} of {} calls were answered", calls.len());
+}
+
+fn slow_commits_do_not_cap_the_rate_of_transfers(world: &mut World) {
+    begin_with_four_calls_at_a_time_and_slow_disks(world);
+    let pay = |_| {
+        world.run(ms(2));
+        world.pay_as_the_owner(B3).0
+    };
+    let calls = (0..750).map(pay).collect::<Vec<_>>().split_off(500);
+    world.wait(600..=610);
+    let answered = calls.iter().filter(|&&call| world.is_answered(call)).count();
+    check!(answered == calls.len(), "only {answered} of {} calls were answered", calls.len());
+}
+
+fn begin_with_four_calls_at_a_time_and_slow_disks(world: &mut World) {
+    world.quiesce();
+    world.setup.tuning.concurrency_min = 4;
+    world.restart(ALL);
+    world.reach("a1 leads again", |world| world.is_normal() && world.p0_replica(A1).leads);
+    world.quiesce();
+    (DATA & world.setup.nodes).iter().for_each(|node| world.slow_disk(node, ms(80)));
 }
 
 /// Nothing but the leader's word tells the gateways that they must.

@@ -25,6 +25,8 @@ scripts![
     machine_behind_a_growing_queue_is_sidelined,
     machine_that_is_far_from_the_other_site_is_sidelined: ProductionRoles,
     machine_with_a_slow_disk_is_sidelined,
+    leaders_slow_disk_costs_at_most_250_ms,
+    leaders_hung_disk_costs_at_most_250_ms,
     machine_that_stutters_is_sidelined,
     machine_that_stalls_now_and_then_is_sidelined,
     leader_that_freezes_now_and_then_does_not_lead_again: ProductionRoles,
@@ -87,6 +89,17 @@ fn machine_with_a_slow_disk_is_sidelined(world: &mut World) {
     let (node, sync) = (world.leader_or_another(), world.rng.millis(25..=400));
     world.slow_disks(node, sync);
     world.expect_sidelined(node, "to write faster");
+}
+
+fn leaders_slow_disk_costs_at_most_250_ms(world: &mut World) {
+    let sync = world.rng.millis(25..=400);
+    world.slow_disks(A1, sync);
+    world.watch(ms(4000)).expect_at_most(ms(250), ms(250));
+}
+
+fn leaders_hung_disk_costs_at_most_250_ms(world: &mut World) {
+    world.hang_disk(A1.id(), crate::faults::FOR_EVER);
+    world.watch(ms(2000)).expect_at_most(ms(250), ms(250));
 }
 
 fn machine_that_stutters_is_sidelined(world: &mut World) {
@@ -229,6 +242,10 @@ fn thin_link_gets_a_site_evicted(world: &mut World) {
 
 /// No cut lasts long enough for the failure detector. A flapping link should cost 200 ms in all.
 fn link_flaps_for_less_than_the_failure_timeout(world: &mut World) {
+    expect_short_flaps_to_cost(world, 2);
+}
+
+pub(super) fn expect_short_flaps_to_cost(world: &mut World, pauses: usize) {
     let mut held_up = 0;
     for _ in 0..8 {
         world.expect_service();
@@ -239,7 +256,7 @@ fn link_flaps_for_less_than_the_failure_timeout(world: &mut World) {
         world.repair_links();
         world.wait(400..=500);
     }
-    check!(held_up <= 2, "{held_up} of 8 flaps have each held a transfer up for 80 ms");
+    check!(held_up <= pauses, "{held_up} of 8 flaps have each held a transfer up for 80 ms");
 }
 
 fn slowness_below_the_threshold_is_reported_and_removes_nothing(world: &mut World) {

@@ -47,7 +47,13 @@ known_issues![
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
     site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
+    link_that_flaps_briefly_costs_one_pause => "flaps have each held a transfer up",
 ];
+
+/// The first flap looks like a single stall, which must not cost the second copy.
+fn link_that_flaps_briefly_costs_one_pause(world: &mut World) {
+    super::gray_failures::expect_short_flaps_to_cost(world, 1);
+}
 
 /// An eviction waits for a second, so that a stall does not cost the second copy.
 fn site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms(world: &mut World) {

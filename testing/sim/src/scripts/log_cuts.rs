@@ -40,6 +40,7 @@ scripts![
     recovery_does_not_pay_a_transfer_that_was_declined_just_after_a_change_of_leader,
     recovery_does_not_pay_a_declined_transfer_although_the_witness_missed_some_leaders,
     recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down,
+    new_leader_waits_for_the_witness_although_the_whole_other_site_is_in_contact: ProductionRoles,
     second_recovery_does_not_pay_a_transfer_that_was_declined_before_the_first,
     recovery_keeps_a_last_entry_that_the_lost_site_took_over,
     recovery_without_the_witness_keeps_a_settlement_that_both_sites_had: ProductionRoles,
@@ -115,7 +116,10 @@ fn recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down
     let [first, other] = log_an_entry_that_only_site_b_gets(world);
     world.kill(W);
     world.reconnect(A, B1);
+    let executed = world.invariants.reference(P0).ledger().epoch();
     world.expect_refusal_in_isolation_at(A);
+    let epoch = world.invariants.reference(P0).ledger().epoch();
+    check!(epoch == executed, "the new leader has committed an epoch without the witness");
     world.expect_reason(A2, "the witness to store the change of leader");
     if world.rng.percent(50) {
         world.swap_disk(W.id(), BadDisk::Empty);
@@ -124,6 +128,21 @@ fn recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down
     world.pay_until_settled(A2);
     decline_at(world, A2, [first, other]);
     expect_it_to_stay_unpaid(world, first, A | B1);
+}
+
+/// In the script above, site A's isolation would refuse the transfers too. Here only the wait does.
+fn new_leader_waits_for_the_witness_although_the_whole_other_site_is_in_contact(world: &mut World) {
+    world.evict(Site::B);
+    world.expect_voters(A);
+    world.quiesce();
+    world.kill(W);
+    world.expect_service_at(A);
+    world.kill(A1);
+    world.expect_refusal_at(A);
+    check!(!world.replicator(A2.id()).is_isolated(), "site B's contact does not count");
+    world.expect_reason(A2, "the witness to store the change of leader");
+    world.start(W);
+    world.pay_until_settled(A2);
 }
 
 /// Site A serves alone with three voters. The entry has the first of two transfers, of which only one

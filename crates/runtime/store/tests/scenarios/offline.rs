@@ -129,7 +129,10 @@ fn a_recovery_follows_no_link_that_is_made_after_its_check() {
 fn a_recovery_changes_a_directory_with_no_more_rights_than_its_owner_has() {
     const NOBODY: u32 = 65_534;
     if !rustix::process::geteuid().is_root() {
-        return;
+        // The test harness would hide what `eprintln!` says.
+        let skipped =
+            b"SKIPPED: the test of a recovery's rights checks nothing unless it runs as root\n";
+        return std::io::Write::write_all(&mut std::io::stderr(), skipped).unwrap();
     }
     let (mut machine, (mut roots, ..)) = (Machine::founder_in_memory(), Machine::with_history(10));
     machine.crash();

@@ -1,11 +1,12 @@
 //! Holds, their three endings and the races between those, and deadlines.
 
 use meridian_ledger::DeclineReason::{
-    AccountBlocked, DeadlinePassed, InsufficientFunds, Overflow, TooManyHolds, UnknownAccount,
+    AccountBlocked, AccountClosed, DeadlinePassed, InsufficientFunds, Overflow, TooManyHolds,
+    UnknownAccount,
 };
 use meridian_ledger::Foregone::{Conflict, Invalid, Replay};
 use meridian_ledger::StepOutcome::{Declined, Expired, Held, Settled, Voided};
-use meridian_ledger::{BadStep, Change, HoldEvent, Refusal, Timestamp};
+use meridian_ledger::{BadStep, Change, HoldEvent, Refusal, Rules, Timestamp};
 
 use super::{POST, before, hold, pay, post, switch, void};
 use crate::bank::{ADMIN, Bank, DEDUP_WINDOW, account, transfer};
@@ -142,6 +143,32 @@ fn a_post_is_not_decided_in_the_epoch_of_its_own_hold() {
     assert_eq!(bank.race([early]), [Some(Settled)]);
 }
 
+/// From rules 5, the hold keeps the payee's account from being closed.
+#[test]
+fn by_rules_4_the_payees_closure_declines_the_post_but_stops_no_void_or_expiry() {
+    for (ending, time, outcome) in
+        [(POST, 0, Declined(AccountClosed)), (void(), 0, Voided), (POST, 1_000, Expired)]
+    {
+        for rules_at_the_end in [Rules::V4, Rules::V5] {
+            let mut bank = Bank::under(Rules::V4, &[(100, 0), (0, 0), (100, 0)]);
+            assert_eq!(bank.begin(hold(1, 1, &[(2, 60)])), Held);
+            assert_eq!(bank.change(50, Change::Close(account(2))), None);
+            let upgrade = meridian_ledger::Upgrade::of_new_ledger(rules_at_the_end);
+            bank.queue(crate::bank::ADMIN, meridian_ledger::Command::Upgrade(upgrade.into()));
+            assert_eq!(bank.change(51, Change::Block(account(3))), None);
+            assert_eq!(bank.replica(bank.partition_of(2)).partition().rules(), rules_at_the_end);
+            bank.set_time(time);
+            bank.race([bank.prepare(1, ending).unwrap()]);
+            assert_eq!((bank.history(1), bank.funds(1)), (vec![Held, outcome], (100, 0)));
+            if outcome == Declined(AccountClosed) {
+                let told = [HELD, HoldEvent::PostDeclined(AccountClosed)];
+                assert_eq!([bank.notices(1), bank.notices(2)], [told; 2]);
+            }
+            bank.finish();
+        }
+    }
+}
+
 #[test]
 fn a_block_declines_the_post_but_stops_no_void_or_expiry() {
     let member = |number: u64| number.try_into().unwrap();
@@ -186,8 +213,7 @@ fn p10_no_closure_or_lower_limit_takes_the_funds_of_a_hold_away() {
 
 #[test]
 fn by_rules_4_a_hold_takes_no_room_so_its_post_may_be_postponed_and_then_overflow() {
-    let mut bank =
-        Bank::under(meridian_ledger::Rules::V4, &[(100, 0), (i64::MAX - 10, 0), (100, 0)]);
+    let mut bank = Bank::under(Rules::V4, &[(100, 0), (i64::MAX - 10, 0), (100, 0)]);
     assert_eq!(bank.begin(hold(9, 1, &[(2, 11)])), Declined(Overflow));
     let together = [hold(1, 1, &[(2, 8)]), hold(2, 1, &[(2, 1)]), transfer(3, 3, 2, 2).into()];
     assert_eq!(bank.race(together.map(|it| bank.first(it))), [Held, Held, Settled].map(Some));
