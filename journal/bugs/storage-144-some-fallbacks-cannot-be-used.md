@@ -1,6 +1,6 @@
 # storage-144: A recovery cannot use some fallbacks
 
-**Status:** Open. The verdict warns of the loss.
+**Status:** Fixed, except for a fallback of data format 16 beside a lost log. The verdict warns of that loss.
 
 **Found by:** Models' reviews, by reading.
 
@@ -15,11 +15,15 @@ The serving site is lost while the other catches up, and a survivor has a furthe
 2. The machine reads its fallbacks with its own topology, which lacks that recovery's cut.
 
 ## Fix
-None. Two were considered, and neither was built.
+1. Before the start sets the archive aside, it gives each fallback that relies on it hard links to its files and to the index. A recovery that puts the fallback back links those back too.
+   The start does not use the fallback's checkpoint itself, because an earlier recovery may have given that history up.
+2. Each conversion writes the new topology into the fallbacks that stay.
 
-1. The start could make the fallback's checkpoint the partition's own again. But an earlier recovery may have given that history up, which only a plan can tell, and the node would then serve it.
-   The archive must instead learn to stay without a checkpoint.
-2. The command could send the newest topology with its steps. The conversion must then read the reverted log with that topology too, and no test has two recoveries in one catch-up with a lost log.
+A fallback of format 16 never had a topology. It exists only if `meridian migrate` ran in the middle of a catch-up, and goes when that ends. We made no attempt at that case.
 
 ## Tests
-`known_issues::a_fallback_outlasts_damage_to_the_checkpoint_that_replaced_it` is the first case, and is expected to fail. `a_fallback_that_knows_nothing_of_an_earlier_recovery_does_not_stand_in_for_a_lost_log` shows the second.
+`a_fallback_outlasts_damage_to_the_checkpoint_that_replaced_it` failed with "the fallback has gone with the checkpoint". It now also puts the fallback back, and looks up every old ID without a peer.
+`a_fallback_that_outlasts_a_recovery_has_that_recoverys_topology` tests only the store's new step. No test has two recoveries in one catch-up with a lost log, and neither case was run on a lab.
+
+## Cost
+One hard link for each of the archive's and the index's files, in a start that has lost its checkpoint. Their space is freed only with the fallback.

@@ -130,6 +130,7 @@ impl Survivor<'_> {
                     claim.remove_fallbacks(PartitionId(group.0), 0)?;
                     claim.remove_checkpoint(PartitionId(group.0))?;
                 }
+                claim.update_fallbacks()?;
                 Ok(claim.unseal_as(&self.identity(plan.ledger)?)?)
             }
         }

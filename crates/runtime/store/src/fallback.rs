@@ -4,6 +4,7 @@
 //! ```text
 //! fallback/GRANT/NAME/PARTITION[.N]   hard links to the files of the old checkpoint, if any
 //! fallback/GRANT/NAME/node-state      the topology and the grant, in case the node loses its log
+//! fallback/GRANT/NAME/history/        hard links to the archive and its index, if a start has set those aside
 //! fallback/GRANT/NAME/log             the group's state and its entries
 //! ```
 //!
@@ -30,11 +31,11 @@ use replication::offline::UpToDate;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::archive::Archive;
+use crate::archive::{Archive, Segments};
 use crate::checkpoint::{self, Stack};
 use crate::control::Pacer;
 use crate::data_dir::DataDir;
-use crate::error::damage;
+use crate::error::{damage, is_damage};
 use crate::files::{
     Reaper, ThrottledWriter, checked, create_dir, replace, sync_dir, with_checksum,
 };
@@ -44,6 +45,7 @@ use crate::partitions::Storage;
 
 const LOG: &str = "log";
 const NODE_STATE: &str = "node-state";
+const HISTORY: &str = "history";
 /// The checkpoint waits for this copy, so its pace is brisk.
 const BYTES_PER_SECOND: u64 = 128_000_000;
 
@@ -225,7 +227,7 @@ pub fn read(
         return Err(damage(format!("{} lacks a file of its checkpoint", dir.display())));
     }
     if let Some(stack) = &stack {
-        Archive::verify_len(data_dir, partition, stack.header().archive_end)?;
+        own_history(data_dir, &dir, partition, stack)?;
         stack.files().iter().try_for_each(|file| file.verify_checksums())?;
     }
     // The rest is of use without this file, as long as the node has its log.
@@ -252,7 +254,84 @@ pub fn link_back(data_dir: &DataDir, partition: PartitionId, number: u64) -> io:
     let Some((_, dir)) = finished(data_dir, partition, number)? else { return Ok(()) };
     // A start that cannot read the log sets this whole directory aside.
     create_dir(&data_dir.checkpoints())?;
-    link(&dir, &data_dir.checkpoints(), partition, Stack::open(&dir, partition, None)?.as_ref())
+    let stack = Stack::open(&dir, partition, None)?;
+    if let Some(stack) = &stack
+        && let Some(own) = own_history(data_dir, &dir, partition, stack)?
+    {
+        link_history(&own, data_dir, partition)?;
+    }
+    link(&dir, &data_dir.checkpoints(), partition, stack.as_ref())
+}
+
+/// Gives the partition's archive and index to each fallback that relies on them, because a start is about
+/// to set them aside. The watermark names the objects, and only the index knows their IDs.
+pub fn inherit_history(data_dir: &DataDir, partition: PartitionId) -> io::Result<()> {
+    for (_, dir) in list(data_dir, partition)? {
+        let relies = Stack::open(&dir, partition, None).and_then(|stack| match stack {
+            Some(stack) => Ok(own_history(data_dir, &dir, partition, &stack)?.is_none()),
+            None => Ok(false),
+        });
+        if relies.or_else(|error| if is_damage(&error) { Ok(false) } else { Err(error) })? {
+            let (draft, history) = (dir.join(HISTORY).with_extension("draft"), dir.join(HISTORY));
+            link_history(data_dir, &DataDir::unlocked(&draft), partition)?;
+            remove_dir(&history)?;
+            fs_err::rename(draft, history)?;
+            sync_dir(&dir)?;
+        }
+    }
+    Ok(())
+}
+
+/// What the fallback in `dir` has inherited, or `None` if it relies on the partition's archive. Fails as damaged if
+/// neither reaches its checkpoint. An inherited archive with a gap below that does not count, because no plan knows of that gap.
+fn own_history(
+    data_dir: &DataDir,
+    dir: &Path,
+    partition: PartitionId,
+    stack: &Stack,
+) -> io::Result<Option<DataDir>> {
+    let (own, end) = (DataDir::unlocked(&dir.join(HISTORY)), stack.header().archive_end);
+    if own.dir.try_exists()? {
+        match Archive::verify_len(&own, partition, end)
+            .and_then(|()| Segments::open(own.archive(partition)))
+        {
+            Ok(segments) if segments.gap().is_none_or(|gap| end <= gap.bytes.start) => {
+                return Ok(Some(own));
+            }
+            Err(error) if !is_damage(&error) => return Err(error),
+            _ => {}
+        }
+    }
+    Archive::verify_len(data_dir, partition, end).map(|()| None)
+}
+
+/// Replaces the archive and the index in `to`. If it is interrupted, it must be done again.
+fn link_history(from: &DataDir, to: &DataDir, partition: PartitionId) -> io::Result<()> {
+    for place in [DataDir::index, DataDir::archive] {
+        let (from, to) = (place(from, partition), place(to, partition));
+        remove_dir(&to)?;
+        create_dir(&to)?;
+        if from.try_exists()? {
+            for entry in fs_err::read_dir(from)? {
+                let entry = entry?;
+                fs_err::hard_link(entry.path(), to.join(entry.file_name()))?;
+            }
+        }
+        sync_dir(&to)?;
+    }
+    Ok(())
+}
+
+/// Replaces the node's state in each fallback that has one.
+pub fn replace_node_state(data_dir: &DataDir, node_state: &[u8]) -> io::Result<()> {
+    for partition in data_dir.partitions()? {
+        for (_, dir) in list(data_dir, partition)? {
+            if dir.join(NODE_STATE).try_exists()? {
+                replace(&dir.join(NODE_STATE), &with_checksum(node_state))?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn link(from: &Path, to: &Path, partition: PartitionId, stack: Option<&Stack>) -> io::Result<()> {

@@ -247,6 +247,13 @@ impl Claim {
         self.change(|data_dir| fallback::remove(data_dir, partition, number))
     }
 
+    /// Gives the fallbacks the topology that the log has now. If the node then lost its log, nothing else would
+    /// tell it which of their entries this recovery has cut off.
+    pub fn update_fallbacks(&self) -> Result<(), Error> {
+        let Some(node_state) = self.read()?.log.node_state else { return Ok(()) };
+        self.change(|data_dir| fallback::replace_node_state(data_dir, &node_state))
+    }
+
     /// Gives the directory to another ledger and removes the seal, in one atomic step.
     pub fn unseal_as(&self, identity: &Identity) -> Result<(), Error> {
         self.change(|data_dir| data_dir.set_identity(identity, false))

@@ -147,6 +147,12 @@ impl World<'_> {
                     contents.files(PartitionId(group.0)).checkpoint = None;
                     contents.reopen();
                 }
+                let contents = &mut self.machine_mut(node).disk.contents;
+                let kept =
+                    contents.partitions.values_mut().flat_map(|it| it.fallbacks.values_mut());
+                for fallback in kept.filter(|it| it.node_state.is_some()) {
+                    Rc::make_mut(fallback).node_state.clone_from(&contents.node_state);
+                }
                 begin(self, Stage::Unseal)?;
                 let metadata = self.metadata(node);
                 (metadata.ledger, metadata.sealed, metadata.is_earlier_copy) =

@@ -146,6 +146,19 @@ fn a_directory_that_has_lost_its_log_gets_its_state_back_with_a_fallback() {
     assert!(stored.log.groups[0].entries == entries(0, 20..3000, 1).entries);
 }
 
+#[test]
+fn a_fallback_that_outlasts_a_recovery_has_that_recoverys_topology() {
+    let (mut machine, books) = falling_behind();
+    let write = |state: &[u8]| LogWrite { node_state: Some(state.into()), groups: Vec::new() };
+    machine.run(Job::WriteLog(write(b"without the cut")));
+    machine.checkpoint(&books, 2000);
+    machine.crash();
+    let claim = Claim::new(&machine.path("")).unwrap();
+    claim.write_log(write(b"with the cut")).and_then(|()| claim.update_fallbacks()).unwrap();
+    let kept = meridian_store::offline::read_fallbacks(&machine.path("")).unwrap();
+    assert_eq!(kept[0].node_state, Some(b"with the cut".into()));
+}
+
 /// That format differs only in the directory's name, and in having no `node-state`.
 #[test]
 fn a_fallback_of_data_format_16_outlasts_later_ones_and_can_be_put_back() {

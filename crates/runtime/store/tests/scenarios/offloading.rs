@@ -598,12 +598,9 @@ fn the_fallback_of_an_empty_disk_keeps_no_gap_open() {
     new.expect_to_recall(&sites.decisions);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the fallback has gone with the checkpoint")]
-    fn a_fallback_outlasts_damage_to_the_checkpoint_that_replaced_it() {
+#[test]
+fn a_fallback_outlasts_damage_to_the_checkpoint_that_replaced_it() {
+    for fetches_again in [false, true] {
         let mut sites = Sites::offloaded();
         let fallbacks = |it: &Sites| offline::read_fallbacks(&it.machine.path("")).unwrap().len();
         sites.machine.log([entries(0, 2..30, 1)]);
@@ -615,6 +612,20 @@ mod known_issues {
         assert_eq!(fallbacks(&sites), 1);
         sites.start();
         assert_eq!(fallbacks(&sites), 1, "the fallback has gone with the checkpoint");
+        if fetches_again {
+            assert!(sites.machine.fetch().is_some());
+        }
+        sites.machine.crash();
+
+        for _ in ["the first run", "a run after a kill"] {
+            offline::Claim::new(&sites.machine.path(""))
+                .unwrap()
+                .revert(PARTITION, 5, false)
+                .unwrap();
+        }
+        sites.peer.crash();
+        assert_eq!(sites.machine.start().checkpoints[0].applied.index, 10);
+        sites.machine.expect_to_recall(&sites.decisions);
     }
 }
 
