@@ -20,4 +20,5 @@ Every file in `partial/` is opened without following a link, and so is `partial/
 Three more system calls for each file that is opened; not measured. Hard links are left to the kernel's `fs.protected_hardlinks`.
 
 ## Review
-By reading, every write in `partial/` goes through the new check. A directory that is swapped at the right moment can still get an empty file created elsewhere, or a file named like `0.draft` renamed or deleted. Nothing is written into it.
+By reading, every write in `partial/` goes through the new check. A directory that was swapped at the right moment could still get an empty file created elsewhere, or a file named like `0.draft` renamed or deleted.
+Each of those changes is now made relative to the open directory. `no_file_is_made_elsewhere_while_the_subdirectory_is_swapped_for_a_link` failed before.
