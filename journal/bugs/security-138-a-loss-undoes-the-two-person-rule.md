@@ -14,6 +14,8 @@ Both are ordinary entries of the log. The backup copied only two fields of the p
 Every open proposal loses its approval after a loss. `approvals on` and `off` record the rule in the host's cluster file, and a successor made from that file begins with it on. Both commands say so.
 `Policy::for_successor` names every field, and keeps the threshold.
 
+A loss that took the rules back too is [security-402](security-402-earlier-rules-end-the-two-person-rule.md).
+
 ## Tests
 `a_loss_neither_turns_the_two_person_rule_off_nor_revives_a_cancelled_approval`, and `a_restore_keeps_the_eviction_threshold_and_the_revocations_that_its_host_made_after_the_backup`.
 

@@ -12,7 +12,9 @@ impl Partition {
         let state = &mut self.state;
         // The number of a lost account would go to whoever asks first, and the resent payments with it.
         state.paused_openings.extend(state.payments.quotas.members());
-        if !state.oversight.is_off() {
+        if state.oversight.is_off() {
+            state.awaits_two_person |= keeps_two_person;
+        } else {
             state.oversight.is_two_person |= keeps_two_person;
             // Any of the proposals may have been cancelled.
             state.oversight.proposals.withdraw_approvals();

@@ -41,6 +41,7 @@ impl Partition {
         let state = &mut self.state;
         if state.rules >= Rules::OVERSIGHT && state.oversight.is_off() {
             state.oversight.is_on = true;
+            state.oversight.is_two_person |= std::mem::take(&mut state.awaits_two_person);
             state.oversight.log = ArchivedLog::new(state.dedup_window.least_len());
         }
         if state.rules >= Rules::V5 && state.voting_keys.is_none() {

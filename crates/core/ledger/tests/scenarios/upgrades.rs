@@ -163,3 +163,21 @@ fn a_backup_cut_has_the_rules_of_the_end_of_its_epoch() {
         }
     }
 }
+
+#[test]
+fn a_loss_that_takes_the_rules_back_brings_the_two_person_rule_back_with_them() {
+    for was_on in [false, true] {
+        let mut bank = Bank::under(Rules::V3, &[(0, 0)]);
+        bank.finish();
+        for partition in bank.placement.all() {
+            bank.replica_mut(partition).executor.partition_mut().begin_after_loss(was_on);
+        }
+        let checkpoints = bank.checkpoints();
+        bank.restart(checkpoints);
+        bank.exchange();
+        bank.queue(ADMIN, Command::Upgrade(Upgrade::of_new_ledger(Rules::NEWEST).into()));
+        bank.run_epoch();
+        let is_on = |it| bank.replica(it).partition().is_two_person();
+        assert!(bank.placement.all().all(|it| is_on(it) == was_on), "the rule is not as it was");
+    }
+}
