@@ -27,8 +27,8 @@ The reproduction, changed to mend the SHA-256 sums, gets "does not match its sig
 
 ## Cost
 The backup's format is 2, and earlier backups cannot be read. `backup check` needs a cluster file or `--signer`, and the signer's certificate must be kept with
-the offline files. Revoking the last backup's signer makes the next backup a full one. Hashing was not measured. Deleting the newest backups is not detected.
+the offline files. Revoking the last backup's signer makes the next backup a full one. Hashing was not measured.
 
 ## Review
 A second model read the notes of an interrupted backup and the choice of a base, and found no forgery. Running the documents' steps found operations-13 and operations-14.
-No command can detect that the newest backups were deleted, because the directory is then exactly what it honestly was earlier, and a restore may have nothing else. The time that it prints stays true.
+It held that no command can detect that the newest backups were deleted. [The host that took them can](security-400-a-restore-takes-an-older-backup.md).

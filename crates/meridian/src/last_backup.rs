@@ -1,6 +1,7 @@
 //! This host's record of the last backup that it took, which shows how far the ledger had come.
 //!
-//! A recovery's survivors cannot show that all their disks are earlier copies. This record can.
+//! A recovery's survivors cannot show that all their disks are earlier copies, nor a backup directory that its
+//! newest backups were deleted. This record can.
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -15,6 +16,12 @@ fn file(cluster: &Cluster) -> PathBuf {
 
 pub fn record(cluster: &Cluster, cut: Epoch) -> Result<()> {
     Ok(config::save_public(&file(cluster), &format!("{}\n", cut.0))?)
+}
+
+/// Whether this host has taken a later backup than this one.
+pub fn is_after(cluster: &Cluster, backup: &backup::Checked) -> Result<bool> {
+    let last = epoch(cluster)?;
+    Ok(last > Epoch::default() && (backup.manifest.cluster, backup.cut()) < (cluster.id, last))
 }
 
 /// The epoch of that backup's cut, or 0 if this host has taken none of this ledger.

@@ -105,7 +105,7 @@ struct Take {
 pub struct BackupChoice {
     /// The backup's number [default: the newest]
     #[arg(long, value_name = "N")]
-    backup: Option<u32>,
+    pub backup: Option<u32>,
     /// The certificate of the operator who took the backup [default: your own, or another
     /// operator's that this host has and that the running cluster has not revoked]
     #[arg(long, value_name = "FILE")]
@@ -227,7 +227,12 @@ pub fn run(Args { action }: Args) -> Result<Report> {
 fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>) -> Result<Report> {
     let newest = directory.choose(None)?;
     let report = which.if_sound(directory, file, |checked, _| {
-        let (json, text) = describe(&checked);
+        let (mut json, mut text) = describe(&checked);
+        if let Some(Ok(cluster)) = file.map(Cluster::load) {
+            let is_outdated = crate::last_backup::is_after(&cluster, &checked)?;
+            json["later_backup_taken"] = is_outdated.into();
+            text.extend(is_outdated.then_some("This host has taken a later backup.\n"));
+        }
         Ok(Report::new(&json, text))
     })?;
     if which.backup.is_none_or(|it| it == newest)

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use backup::{BackupDirectory, Destination, Restored};
+use backup::{BackupDirectory, Destination, Manifest, Restored};
 use config::{Cluster, Origin};
 use serde_json::json;
 
@@ -84,6 +84,15 @@ pub fn run(
     let file = dir.join("cluster.json");
     anyhow::ensure!(!file.try_exists()?, "{} exists; restore into a new directory", file.display());
     which.if_sound(&BackupDirectory::new(&from), succeeds.as_deref(), |checked, progress| {
+        if let Some(old) = predecessor.as_ref().filter(|_| !rehearsal && which.backup.is_none()) {
+            let Manifest { number, begun_at, .. } = &checked.manifest;
+            anyhow::ensure!(
+                !crate::last_backup::is_after(old, &checked)?,
+                "this host has taken a later backup than the newest in {}, which is of {begun_at}. Look for that \
+                 one, or lose what only it has with --backup {number}",
+                from.display()
+            );
+        }
         let (mut json, text) = describe(&checked);
         if checked.manifest.signer.is_none() && predecessor.is_none() && !rehearsal {
             remark("warning: this backup does not list the old nodes; make sure that they have stopped");

@@ -272,6 +272,23 @@ fn a_recovery_does_not_promise_that_nothing_is_lost_if_its_host_has_backed_up_mo
     assert!(verdict().contains("may be LOST, because the survivors have less"), "{}", verdict());
 }
 
+#[test]
+fn a_restore_does_not_take_an_older_backup_because_the_newest_was_deleted() {
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    yes(&dir, "transfer --debit 1 --credit 2 --amount 5");
+    dir.succeed(TAKE);
+    let newest = yes(&dir, "backup check backups");
+    lab(&dir, &["kill all"]);
+    fs::remove_dir_all(dir.path().join("backups/000002")).unwrap();
+    let stopped = "--stopped a1,a2,a3,b1,b2,b3,witness";
+    let restore = format!("restore --from backups --succeeds lab.json {stopped} {ELSEWHERE}");
+    dir.refuse(&restore, "has taken a later backup");
+    let left = yes(&dir, "backup check backups");
+    assert_eq!([newest, left].map(|it| it["later_backup_taken"].clone()), [false, true]);
+    dir.succeed(&format!("{restore} --backup 1"));
+}
+
 /// Follows step 3 of docs/ledger-change.md.
 #[test]
 fn a_return_that_was_given_up_can_be_used_up_after_a_restore() {

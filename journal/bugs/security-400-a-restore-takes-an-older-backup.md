@@ -1,0 +1,23 @@
+# security-400: A restore took an older backup, because the newest had been deleted
+
+**Status:** Fixed on the host that took the backups.
+
+**Found by:** A model's review of [security-7](security-7-a-forged-backup-is-restored.md).
+
+## How it showed
+With the newest backup deleted, `restore` took the one before it. Only the time that it printed showed that.
+
+## Cause
+The directory is then exactly what it honestly was earlier, and the command looked at nothing else.
+
+## Fix
+`backup take` already records its cut beside the cluster file. `restore` now refuses a backup that is earlier than that, unless `--backup` names it. `backup check` reports `later_backup_taken`.
+It does not fail, because a second directory may rightly hold older backups.
+
+Another host has no such record, and the audit log is lost with the cluster. Nothing is then left that could show the deletion.
+
+## Tests
+`a_restore_does_not_take_an_older_backup_because_the_newest_was_deleted`, on real processes. Without the fix, the restore succeeded.
+
+## Cost
+A restore from a directory that does not have the host's last backup needs `--backup`.
