@@ -14,6 +14,8 @@ The advice left out step 3 of the manual, and nothing but the bank's memory knew
 `batch` and `transfer` note declines and conflicts next to the cluster file, and send nothing while the ledger has lost one of those that they are given
 ([decision 352](../decisions/352-the-commands-remember-what-they-called-unpaid.md)). The advice names the steps.
 
+No fix is possible for a decline that was reported elsewhere. Neither the restored ledger nor this directory has any trace of it. The same command on the same files is also how step 4 resends a lost transfer that had settled, and that one must be paid.
+
 ## Tests
 `a_decline_that_a_restore_has_lost_is_not_paid_by_the_same_file_or_command`. `a_lost_decline_that_was_reported_elsewhere_is_not_paid` shows what remains, and is expected to fail.
 
