@@ -30,4 +30,7 @@ An epoch is in doubt unless *every* kept log knows it to be committed. Decision 
 - The answers are trusted. A payer that falsely says `declined` takes back a transfer of the last moments. Whatever depended on it stays undecided.
 - Nine bytes for each answer stay in the topology. They are keyed hashes, so the witness learns no account or amount.
 - Each decision tests whether a list is empty. That was not measured.
-- A member's own opening or block has no ID and no final refusal, so nobody is asked. It is listed as doubtful.
+- A member's own block has no ID and no final refusal, so nobody is asked. It is listed as doubtful.
+
+## What we got wrong
+We asked only [if the witness's disk was lost](../bugs/promises-403-an-intact-witness-had-missed-a-leader.md), and [not about openings](../bugs/promises-404-a-recovery-makes-a-refused-opening.md).

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
 use crate::{
-    AdminAction, AdminOpId, Change, Command, OwnBlock, OwnOpening, PaymentRequest, PaymentStep,
+    AdminAction, AdminOpId, Change, Command, Opening, OwnBlock, OwnOpening, PaymentRequest,
+    PaymentStep,
 };
 
 /// A request that the ledger may refuse, and whose sender then relies on the refusal.
@@ -19,6 +20,7 @@ pub enum Intent {
     Change(AdminOpId, Change),
     OwnOpening(OwnOpening),
     OwnBlock(OwnBlock),
+    Opening(Opening),
 }
 
 /// A keyed hash of an [`Intent`], from which the witness can guess no account or amount. Topologies store it
@@ -27,11 +29,11 @@ pub enum Intent {
 pub struct IntentKey(#[serde(with = "postcard::fixint::le")] u64);
 
 impl Intent {
-    /// A member's own change has no ID, and the same request may succeed after it was refused.
+    /// A member's own block has no ID, and may succeed after it was refused. An account's number is taken for good.
     pub fn has_final_outcome(&self) -> bool {
         match self {
-            Self::Payment(_) | Self::Change(..) => true,
-            Self::OwnOpening(_) | Self::OwnBlock(_) => false,
+            Self::Payment(_) | Self::Change(..) | Self::OwnOpening(_) | Self::Opening(_) => true,
+            Self::OwnBlock(_) => false,
         }
     }
 
@@ -61,9 +63,15 @@ impl FromStr for IntentKey {
 }
 
 impl Command {
-    /// A funding's reservation has none, because its change follows. An operator's opening is refused
-    /// only if the account exists. A block that names revision 0 only asks for the present one.
-    pub fn intent(&self) -> Option<Intent> {
+    /// Only a batch of openings has more than one.
+    pub fn intents(&self) -> impl Iterator<Item = Intent> {
+        let openings = if let Self::Open(_, openings, _) = self { &openings[..] } else { &[] };
+        openings.iter().copied().map(Intent::Opening).chain(self.intent())
+    }
+
+    /// A funding's reservation has none, because its change follows. A block that names revision 0 only
+    /// asks for the present one.
+    fn intent(&self) -> Option<Intent> {
         match (self.payment(), self.admin_op(), self) {
             (Some(PaymentRequest::Plain(it)), ..) if it.transfer.is_reservation() => None,
             (Some(request), ..) => Some(Intent::Payment(request.widened().step)),

@@ -41,8 +41,8 @@ impl Doubt {
         });
         let stored = kept.flat_map(|(log, _)| &log.entries).filter(|it| !it.data.is_empty());
         let entries = stored.map(|it| node::entry::decode(&it.data, it.term, &self.earlier_cuts));
-        let commands =
-            entries.filter(|it| self.epochs.contains(&it.epoch)).flat_map(|it| it.commands);
-        commands.filter_map(|it| Command::intent(&it)).filter(Intent::has_final_outcome).collect()
+        let entries = Vec::from_iter(entries.filter(|it| self.epochs.contains(&it.epoch)));
+        let requests = entries.iter().flat_map(|it| &it.commands).flat_map(Command::intents);
+        requests.filter(Intent::has_final_outcome).collect()
     }
 }

@@ -323,7 +323,10 @@ impl Partition {
         let mut results = Vec::with_capacity(openings.len());
         for step in openings.chunks(LOOKUPS_TOGETHER) {
             self.accounts.prefetch(step.iter().map(|opening| opening.account));
-            results.extend(step.iter().map(|&terms| self.open(terms)));
+            results.extend(step.iter().map(|&terms| {
+                let may_open = self.answers.allow(|| Intent::Opening(terms), Told::Succeeded);
+                if may_open { self.open(terms) } else { OpeningResult::Conflict }
+            }));
         }
         let opened = openings.iter().zip(&results).filter(|it| *it.1 == OpeningResult::Opened);
         let accounts = opened.clone().map(|(opening, _)| opening.account);

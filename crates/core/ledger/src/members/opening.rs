@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::commit::message::{Verdicts, Votes};
 use crate::model::account_table::Row;
 use crate::{
-    AccountId, AuditLog, Divergence, MemberId, Opening, OwnChange, Partition, PartitionId,
+    AccountId, AuditLog, Divergence, Intent, MemberId, Opening, OwnChange, Partition, PartitionId,
+    Told,
 };
 
 /// Only the admin partition's counts are used.
@@ -102,6 +103,11 @@ impl Partition {
         let vote = votes[voter].steps.as_ref().and_then(|it| it.openings.get(verdicts.len()));
         let result = match (*vote.ok_or(Divergence::Message)?, opened.get(&opening.account)) {
             (OwnChange::Made, Some(&owner)) => opening.if_owned_by(owner),
+            (OwnChange::Made, None)
+                if !self.answers.allow(|| Intent::OwnOpening(opening), Told::Succeeded) =>
+            {
+                OwnChange::NotYours
+            }
             (OwnChange::Made, None) if self.has_paused_openings_of(opening.member) => {
                 OwnChange::Paused
             }

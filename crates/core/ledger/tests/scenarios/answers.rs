@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use meridian_ledger::{AdminAction, Answers, Change, Command, Event, Intent, Told};
+use meridian_ledger::{
+    AdminAction, Answers, CallRef, Change, Command, Event, Intent, Opening, OwnOpening, Told,
+};
 
-use crate::bank::{ADMIN, Bank, account, transfer};
+use crate::bank::{ADMIN, Bank, account, opening, transfer};
 use crate::payments::{POST, amount, give_back, hold, pay, void};
 
 type Queue = fn(&mut Bank);
@@ -44,7 +46,7 @@ fn bank() -> Bank {
 fn execute(bank: &mut Bank, told: &[Option<Told>]) -> Vec<Option<Told>> {
     let epoch = bank.commit_epoch();
     let commands = bank.logs.iter().flat_map(|log| &log.last().unwrap().commands);
-    let requests = Vec::from_iter(commands.filter_map(Command::intent));
+    let requests = Vec::from_iter(commands.flat_map(Command::intents));
     let keys = requests.iter().map(|it| it.key(bank.placement.sites_key()));
     let answers =
         Arc::new(Answers::from_iter(keys.zip(told).filter_map(|(key, &it)| Some((key, it?)))));
@@ -57,6 +59,11 @@ fn execute(bank: &mut Bank, told: &[Option<Told>]) -> Vec<Option<Told>> {
         Intent::Payment(step) => {
             let mut stored = bank.home(step.payment.id.0).steps();
             stored.find(|it| it.1.step == step).map(|it| Told::of(it.1.outcome))
+        }
+        Intent::Opening(Opening { account, .. })
+        | Intent::OwnOpening(OwnOpening { account, .. }) => {
+            let home = bank.replica(bank.partition_of(account.get())).partition();
+            home.account(account).map(|_| Told::Succeeded)
         }
         _ => bank.refusal(1).map(|it| it.map_or(Told::Succeeded, |_| Told::Declined)),
     };
@@ -111,4 +118,20 @@ fn a_declined_transfer_does_not_take_the_funds_of_one_that_overtook_it_in_the_lo
     bank.send(&[transfer(1, 1, 2, 40), transfer(2, 1, 2, 40)]);
     let told = [Some(Told::Declined), Some(Told::Succeeded)];
     assert_eq!(execute(&mut bank, &told), [None, Some(Told::Succeeded)]);
+}
+
+#[test]
+fn an_opening_that_found_its_number_taken_does_not_take_it() {
+    let own = OwnOpening { member: 1.try_into().unwrap(), account: account(77) };
+    for (told, outcome) in [(None, Some(Told::Succeeded)), (Some(Told::Preempted), None)] {
+        for is_own in [false, true] {
+            let mut bank = bank();
+            bank.change(12, Change::SetQuota(own.member, 1));
+            match is_own {
+                true => bank.queue(ADMIN, Command::OpenOwn(CallRef(0), own)),
+                false => bank.queue(bank.partition_of(77), opening(77, 5_000, 0)),
+            }
+            assert_eq!(execute(&mut bank, &[told]), [outcome]);
+        }
+    }
 }

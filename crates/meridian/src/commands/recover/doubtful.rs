@@ -98,6 +98,10 @@ fn describe(request: &Intent) -> Value {
         Intent::Change(id, change) => {
             json!({ "id": of_id(id), "what": format!("an operator: {change}") })
         }
+        Intent::Opening(ledger::Opening { account, member, balance, limit, .. }) => {
+            let terms = format!("with a balance of {} and a limit of {}", balance.0, limit.get());
+            json!({ "what": format!("an operator: open account {account} for member {member} {terms}") })
+        }
         Intent::OwnOpening(it) => {
             json!({ "what": format!("member {}: open account {}", it.member, it.account) })
         }

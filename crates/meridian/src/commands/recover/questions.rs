@@ -82,7 +82,9 @@ fn parse([key, told]: [Cell; 2]) -> Result<(IntentKey, String), Problem> {
 
 /// What may be written about the request.
 fn words(request: &Intent) -> Vec<&'static str> {
-    final_answers(request).iter().map(|it| it.0).chain(["nothing"]).collect()
+    // No refusal of an opening is stored, so this word binds nothing. An import's would swell the topology.
+    let opened = matches!(request, Intent::Opening(_) | Intent::OwnOpening(_)).then_some("opened");
+    final_answers(request).iter().map(|it| it.0).chain(opened).chain(["nothing"]).collect()
 }
 
 fn final_answers(request: &Intent) -> &'static [(&'static str, Told)] {
@@ -90,8 +92,14 @@ fn final_answers(request: &Intent) -> &'static [(&'static str, Told)] {
     const DECLINED: (&str, Told) = ("declined", Told::Declined);
     const EXPIRED: (&str, Told) = ("expired", Told::Preempted);
     const CONFLICT: (&str, Told) = ("conflict", Told::Preempted);
-    let Intent::Payment(step) = request else {
-        return &[("done", Told::Succeeded), ("refused", Told::Declined), CONFLICT];
+    let step = match request {
+        Intent::Payment(step) => step,
+        Intent::Change(..) => {
+            return &[("done", Told::Succeeded), ("refused", Told::Declined), CONFLICT];
+        }
+        Intent::Opening(_) => return &[CONFLICT],
+        Intent::OwnOpening(_) => return &[("account_taken", Told::Preempted)],
+        Intent::OwnBlock(_) => return &[],
     };
     match step.action {
         StepAction::Pay(_) | StepAction::Return { .. } => &[SETTLED, DECLINED, CONFLICT],
