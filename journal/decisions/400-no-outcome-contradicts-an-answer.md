@@ -28,7 +28,7 @@ An epoch is in doubt unless *every* kept log knows it to be committed. Decision 
 ## What it costs
 - The outage lasts until the banks have answered. `--keep-unanswered` ends it with the old risk, and a script that recovers with an empty witness needs one or the other.
 - The answers are trusted. A payer that falsely says `declined` takes back a transfer of the last moments. Whatever depended on it stays undecided.
-- Nine bytes for each answer stay in the topology. They are keyed hashes, so the witness learns no account or amount.
+- Nine bytes for each answer stay in the topology, so the command takes at most 58,000. Beyond that, requests that took effect must be written as `nothing`, and may then be declined if the lost site had replaced their entries. They are keyed hashes, so the witness learns no account or amount.
 - Each decision tests whether a list is empty. That was not measured.
 - A member's own block has no ID and no final refusal, so nobody is asked. It is listed as doubtful.
 

@@ -42,7 +42,11 @@ impl Answers {
             let words = words(request);
             ensure!(words.contains(&word.as_str()), "{place}: write one of {}", words.join(", "));
         }
-        Ok(())
+        if self.0.is_empty() {
+            Ok(())
+        } else {
+            check_size(plan.start.topology.log_cuts().iter().map(|it| it.note.len()).sum())
+        }
     }
 
     pub fn told(&self, key: IntentKey, request: &Intent) -> Option<Told> {
@@ -72,6 +76,18 @@ impl Answers {
         }
         unreachable!("the numbers never end")
     }
+}
+
+/// The answers of every recovery stay in the topology, and nodes cannot connect once that is over 1 MiB.
+fn check_size(bytes_of_notes: usize) -> Result<()> {
+    const BYTES_MAX: usize = 512 << 10;
+    const BYTES_OF_AN_ANSWER: usize = 9;
+    ensure!(
+        bytes_of_notes <= BYTES_MAX,
+        "the ledger cannot store so many answers; write `nothing` for {} of those that took effect",
+        (bytes_of_notes - BYTES_MAX).div_ceil(BYTES_OF_AN_ANSWER)
+    );
+    Ok(())
 }
 
 fn parse([key, told]: [Cell; 2]) -> Result<(IntentKey, String), Problem> {
@@ -108,5 +124,21 @@ fn final_answers(request: &Intent) -> &'static [(&'static str, Told)] {
         StepAction::Void(_) | StepAction::Expire => {
             &[("voided", Told::Succeeded), EXPIRED, CONFLICT]
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn answers_that_would_keep_the_nodes_from_connecting_are_refused() {
+        let accepts = |count: u64| {
+            let answer = |it| (format!("k{it:016x}").parse().unwrap(), Told::Declined);
+            let mut note = Vec::new();
+            ledger::append_encoded(&ledger::Answers::from_iter((0..count).map(answer)), &mut note);
+            check_size(note.len()).is_ok()
+        };
+        assert!(accepts(58_000) && !accepts(59_000));
     }
 }
