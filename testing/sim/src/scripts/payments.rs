@@ -38,6 +38,7 @@ scripts![
     one_sites_wrong_clocks_change_no_steps_outcome: FirstRules,
     steps_that_depend_on_the_time_wait_while_every_clock_has_jumped: FirstRules,
     site_that_starts_alone_with_fast_clocks_expires_no_hold: FirstRules,
+    gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass: FirstRules,
     hold_outlasts_a_power_loss_and_a_site: FirstRules,
     old_transfer_is_returned_from_the_archive: FirstRules,
     plain_transfer_and_lookup_meet_the_id_of_a_hold: FirstRules,
@@ -261,10 +262,14 @@ fn hold_is_posted_or_voided_although_the_disks_are_full(world: &mut World) {
 const DAY_MS: i64 = 86_400_000;
 
 fn pay_within(world: &mut World, from_now_ms: i64) -> CallId {
+    pay_at_within(world, A1, from_now_ms)
+}
+
+fn pay_at_within(world: &mut World, gateway: Nodes, from_now_ms: i64) -> CallId {
     let now = WallClock::synchronized(0).shows(world.now);
     let deadline = Deadline::at(ledger::Timestamp(now.0.saturating_add_signed(from_now_ms)));
     let step = first_step(world, 0, &[(1, 1)], deadline.expect("a valid deadline"), 0);
-    send(world, A1, PaymentCall::Begin(step))
+    send(world, gateway, PaymentCall::Begin(step))
 }
 
 /// With a3 down, they are most of the clocks.
@@ -324,6 +329,25 @@ fn site_that_starts_alone_with_fast_clocks_expires_no_hold(world: &mut World) {
     world.run(ms(1_500));
     let call = follow(world, A1, id, POST);
     expect_outcome(world, call, Settled);
+}
+
+/// The leaders go by site B's time, and a3 has lost sight of that.
+fn gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass(world: &mut World) {
+    switch_and_quiesce(world);
+    let site = B & world.setup.nodes;
+    world.kill(ALL);
+    site.iter().for_each(|node| world.set_wall_clock(node, -3_000, 100));
+    world.run(ms(3_500));
+    world.start(ALL);
+    world.wait(2_000..=2_100);
+    world.expect_reason(A1, "the clocks to agree");
+    world.cut(A3, site);
+    world.wait(1_500..=1_600);
+    let call = pay_at_within(world, A3, -500);
+    world.expect("the call is answered", |world| world.clients.reply(call).is_some());
+    let reply = world.clients.reply(call);
+    check!(matches!(reply, Some(Reply::Retry(_))), "a payment after its deadline gets {reply:?}");
+    site.iter().for_each(|node| world.set_wall_clock(node, 0, 100));
 }
 
 fn many_holds_expire_at_once_in_an_idle_cluster(world: &mut World) {

@@ -124,6 +124,12 @@ pub(super) enum Cause {
 }
 
 impl Doubt {
+    /// What a node must assume if it does not hear the clocks that a leader goes by.
+    pub(super) const TOTAL: Self = Self {
+        span: Estimate { earliest: Timestamp(0), latest: Timestamp(u64::MAX), is_confirmed: false },
+        cause: Cause::SitesDisagree,
+    };
+
     /// Whether the step's outcome depends on which time is right. A post or a void comes with the time at
     /// which its hold expires.
     pub fn concerns(self, step: &PaymentStep, expires: Option<Timestamp>) -> bool {

@@ -30,6 +30,8 @@ use crate::{ClockReport, Time};
 const LEAD_MAX_MS: u64 = 200;
 /// A wall clock that falls further behind its steady clock has jumped. A leap second is no jump.
 const STEP_BACK_MAX_MS: u64 = 1_100;
+/// A step may wait this long at its gateway and its leader, and its deadline may pass meanwhile.
+const WAY_TO_THE_LOG_MS: u64 = 3_000;
 /// A reading is forgotten after this long, so that the clocks of nodes that are down do not count.
 const READING_EXPIRES_AFTER: Time = Time::from_secs(1);
 /// A report whose round trip took longer may have waited in a socket, or behind a cut.
@@ -361,6 +363,17 @@ impl Clocks {
         let cause = if estimate.is_disputed() { cause } else { Cause::LedgerIsAhead };
         let span = Estimate { latest: estimate.latest.max(self.ledger_time), ..estimate };
         span.is_disputed().then_some(Doubt { span, cause })
+    }
+
+    /// The doubt by which this node's gateway holds steps back. The leaders choose the time, and may be in
+    /// doubt of clocks that this node does not hear.
+    pub fn doubt_for_steps(&self, now: Time) -> Option<Doubt> {
+        if !self.are_enough() || !self.hears_each_site() {
+            return Some(Doubt::TOTAL);
+        }
+        let Doubt { span, cause } = self.doubt(now)?;
+        let margin = if cause == Cause::LedgerIsAhead { 0 } else { WAY_TO_THE_LOG_MS };
+        Some(Doubt { span: span.with(later(span.latest, margin)), cause })
     }
 
     /// How many milliseconds the node's wall clock is ahead of the time that the ledger goes by.

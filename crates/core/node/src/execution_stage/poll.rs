@@ -100,6 +100,11 @@ impl ExecutionStage {
         let serves_alone = self.replicator.grant_holder().map(Location::Site) == Some(location);
         self.clocks.note_sites(topology.at(location), !serves_alone);
         self.clocks.note_own(me, self.outbox.wall_clock, self.outbox.now);
+        // After a pause, calls can start before the next tick.
+        if self.outbox.now > self.next_tick + self.config.tuning.tick {
+            self.clocks.expire(self.outbox.now);
+            self.outbox.doubt = self.clocks.doubt_for_steps(self.outbox.now);
+        }
     }
 
     fn check_memory(&self) -> Result<(), Halt> {
@@ -183,7 +188,7 @@ impl ExecutionStage {
         if let Some(question) = self.clocks.review(self.outbox.now) {
             self.outbox.send(self.replicator.topology().witness(), Message::Clock(question));
         }
-        self.outbox.doubt = self.clocks.doubt(self.outbox.now);
+        self.outbox.doubt = self.clocks.doubt_for_steps(self.outbox.now);
         let leads = self.replicas.values().any(|replica| replica.last_proposed().is_some());
         self.clocks.note_role(leads, self.outbox.now);
         self.clocks.warn_of_skew(self.config.me, self.outbox.now);
