@@ -22,6 +22,8 @@ pub(super) struct ProposalTask {
     credential: Credential,
     /// The accounts that are not yet known to exist.
     unchecked: BTreeMap<PartitionId, BTreeSet<AccountId>>,
+    /// It is taken once those accounts have been read from the acts.
+    unparsed: Option<Placement>,
     voters: Voters,
 }
 
@@ -34,13 +36,19 @@ enum Voters {
 
 impl ProposalTask {
     pub fn new(call: ProposalCall, credential: Credential, placement: &Placement) -> Self {
-        let mut unchecked = BTreeMap::<_, BTreeSet<_>>::new();
-        if let ProposalCall::Step(_, ProposalStep::Propose { acts, .. }) = &call {
+        let (unchecked, unparsed) = (BTreeMap::new(), Some(*placement));
+        Self { call: call.into(), credential, unchecked, unparsed, voters: Voters::Awaited }
+    }
+
+    /// This takes milliseconds, so a call that is refused must not get as far.
+    fn parse_acts(&mut self) {
+        if let Some(placement) = self.unparsed.take()
+            && let ProposalCall::Step(_, ProposalStep::Propose { acts, .. }) = &*self.call
+        {
             for account in acts.iter().flat_map(|act| accounts_of_act(act)) {
-                unchecked.entry(placement.of_account(account)).or_default().insert(account);
+                self.unchecked.entry(placement.of_account(account)).or_default().insert(account);
             }
         }
-        Self { call: call.into(), credential, unchecked, voters: Voters::Awaited }
     }
 
     /// The length of its acts.
@@ -55,7 +63,8 @@ impl ProposalTask {
         test(AuditLog::ADMIN_PARTITION) || self.unchecked.keys().copied().any(test)
     }
 
-    pub fn start(&self, origin: CallRef, outbox: &mut Outbox) {
+    pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
+        self.parse_acts();
         for (&partition, accounts) in &self.unchecked {
             outbox.read(partition, origin, Query::FirstUnknown(accounts.iter().copied().collect()));
         }
@@ -114,5 +123,23 @@ impl ProposalTask {
         }
         self.ask_if_ready(origin, outbox);
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Time;
+
+    #[test]
+    fn a_proposals_acts_are_not_parsed_before_it_has_its_turn() {
+        let placement = Placement { key: [0; 16], partitions: 1.try_into().unwrap() };
+        let acts = BTreeSet::from(["fund account 1 with 5".to_owned()]).into();
+        let call =
+            ProposalCall::Step(Default::default(), ProposalStep::Propose { acts, seconds: 1 });
+        let mut task = ProposalTask::new(call, Credential::default(), &placement);
+        assert!(task.unchecked.is_empty());
+        task.start(CallRef(0), &mut Outbox::new(replication::NodeId(1), 1, 1, Time::ZERO));
+        assert_eq!(task.unchecked.len(), 1);
     }
 }
