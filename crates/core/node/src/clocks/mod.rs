@@ -232,8 +232,8 @@ impl Clocks {
     fn lacks_witness_for(&self, estimate: Estimate) -> bool {
         !self.needs_other_site
             && !estimate.is_confirmed
-            && !estimate.is_disputed()
             && self.witness.is_none()
+            && self.all().all(|(node, ..)| self.own_site.has(node))
     }
 
     /// The witness's answer to a question, unless it has not read its clock since a pause.

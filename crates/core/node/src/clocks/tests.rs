@@ -419,8 +419,31 @@ fn in_a_lone_site_one_restarted_node_confirms_no_jump_while_the_third_is_silent(
     cluster.expect(0, Some(Cause::SitesDisagree));
 }
 
+#[test]
+fn a_lone_sites_fast_clocks_need_the_witness_also_if_they_differ_from_each_other() {
+    let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::start_alone(DAY) };
+    (cluster.leads_ms[4], cluster.nodes[5]) = (DAY + 3_000, None);
+    cluster.run();
+    assert!(cluster.nodes.iter().flatten().all(|it| it.entry_time(cluster.now).is_none()));
+}
+
+#[test]
+fn a_witness_that_is_behind_the_ledger_delays_no_site_that_starts_alone() {
+    let mut cluster = Cluster { witness_lead_ms: Some(-60_000), ..Cluster::start_alone(0) };
+    let stopped_at = cluster.true_time();
+    cluster.nodes.iter_mut().flatten().for_each(|it| it.note_ledger_time(stopped_at));
+    cluster.expect(0, None);
+}
+
 mod known_issues {
     use super::*;
+
+    /// The nodes see the same if they have started with slow clocks, and must then wait.
+    #[test]
+    #[should_panic(expected = "SitesDisagree")]
+    fn a_fast_witness_delays_no_site_that_starts_alone() {
+        Cluster { witness_lead_ms: Some(DAY), ..Cluster::start_alone(0) }.expect(0, None);
+    }
 
     /// The nodes see the same if only the witness's clock is wrong, and must then serve.
     #[test]
