@@ -1,6 +1,6 @@
 # operations-103: Twelve nodes that share too few cores collapse in an overload
 
-**Status:** Open, because the changes below have not been measured. It costs time, and no run that finished gave a wrong answer.
+**Status:** Open on a machine that other work starves. On a quiet one the collapse no longer shows. It costs time, and no run that finished gave a wrong answer.
 
 **Found by:** `meridian bench --machines 6 --rate 250000`, on one busy 32-core machine.
 
@@ -18,7 +18,15 @@ Each cuts one step of that loop. Six nodes collapsed too, probably by the same o
 - Overdue calls count against all of that limit but its lower bound.
 - A call is started again three times before its deadline, and not seven.
 
-No run at 250,000 a second followed, since the machine had three times as much other work as cores. Run the command above, and `meridian drill overload`, on a quiet one.
+These are three runs of 8 s each, with 500,000 accounts, on a quiet machine with 32 cores. None had an election or a violation.
+
+| Nodes | Offered | Answered at `72b319b8` | With the later check values |
+|---|---|---|---|
+| 12 | 250,000/s | 207,000 to 248,000 | 247,000 to 248,000 |
+| 6 | 600,000/s | 350,000 to 366,000 | 346,000 to 349,000 |
+
+We did not run the code from before the changes there, so the quiet machine may deserve the credit. At a load of about 180 on 32 cores, twelve nodes held 12 to 30 elections in 3 s, and answered only 400 to 1,200 of 2,000 a second.
+That is no overload of their own, so no limit on calls can cure it. `meridian drill overload` has yet to be run at full size.
 
 ## Tests
 `commits_that_are_late_because_this_node_stalls_earn_no_room` and `overdue_calls_count_against_all_of_the_limit_but_its_lower_bound` test the changes. The collapse itself has none that is quick. The simulator's starved machines do not slow down with the work that they are given. The command above shows it.

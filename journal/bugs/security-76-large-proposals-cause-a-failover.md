@@ -19,6 +19,9 @@ The machine's load was 150 on 32 cores, so we do not know whether the entries of
 Three later labs had priority over the machine's other work, and each got that flood three times. Of 648 proposals, 24 were accepted, 327 refused as too many, and 297 answered `overloaded`.
 No partition's term changed, and no site was evicted.
 
+A model acting as a tester saw elections again, at loads of 113 to 191. A gateway parsed every proposal's acts on the node's thread as it arrived, even if it then refused it. It now does so only when the call has its turn
+(`a_proposals_acts_are_not_parsed_before_it_has_its_turn`). On a quiet machine that flood caused no election in three runs, with that change or without. We have not shown that it helps on a starved one.
+
 ## Test
 `large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry`. Without the fix, its eight calls logged 32 copies in 600 ms.
 

@@ -22,3 +22,13 @@ Only the last was built.
 - If one replica is ahead, all the others count as behind. Choosing among those by distance could keep a stopped one for ever, so the furthest advanced is chosen.
 - It needs no more machines than before: no entry commits on fewer than two, and no receipt is logged without two results.
 - A node believes its own replicas. If they are wrong, only that node halts.
+
+## Cost
+These are the medians of three runs of `meridian bench --seconds 8 --accounts 500000`, on one quiet machine with 32 cores. The later build also has the check values of [ledger-7](../bugs/ledger-7-flipped-bit-is-answered.md).
+
+| Nodes, and rate offered | At `72b319b8` | Afterwards |
+|---|---|---|
+| 6 at 40,000/s: p50 and p99 | 5.6 and 7.5 ms | 5.6 and 7.5 ms |
+| 12 at 40,000/s | 10.5 and 14.9 ms | 11.3 and 16.0 ms |
+| 12 at 250,000/s | 49 and 80 ms | 61 and 123 ms |
+| 6 at 600,000/s: answered | 361,000/s | 349,000/s |
