@@ -415,7 +415,7 @@ fn in_a_lone_site_one_restarted_node_confirms_no_jump_while_the_third_is_silent(
     cluster.run();
     (cluster.leads_ms, cluster.nodes[5]) = ([DAY; 6], Some(Clocks::new(3)));
     cluster.run();
-    cluster.nodes[4] = None;
+    (cluster.nodes[4], cluster.witness_lead_ms) = (None, None);
     cluster.expect(0, Some(Cause::SitesDisagree));
 }
 
