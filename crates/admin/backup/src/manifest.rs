@@ -38,6 +38,10 @@ pub struct Manifest {
     pub(crate) authority: String,
     /// Whether the cluster was a rehearsal, whose transfers were only for practice.
     pub(crate) is_of_rehearsal: bool,
+    /// Whether the ledger had lost a history, and had yet to announce that. Transfers from before `begun_at`
+    /// may then be missing too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub follows_a_loss: bool,
     /// Where the nodes were, for a restore to see that they have stopped.
     pub(crate) addresses: Vec<Address>,
     /// The certificates that the nodes presented, for a restore to revoke.

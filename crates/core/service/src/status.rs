@@ -55,6 +55,11 @@ pub struct OpenHolds {
 }
 
 impl Status {
+    /// Whether the ledger has lost a history, and no recovery has announced that. Only those lines have this word.
+    pub fn tells_of_a_loss(&self) -> bool {
+        self.waiting_for.iter().any(|line| line.contains(" LOST"))
+    }
+
     /// Why the ledger may not switch to these rules yet, if some machine might not follow.
     pub fn obstacle_to_rules(&self, rules: u8) -> Option<String> {
         let obstacle = |NodeStatus { name, up, newest_rules, .. }: &NodeStatus| match up {

@@ -130,6 +130,20 @@ fn a_loss_is_announced_although_the_node_that_showed_it_was_emptied() {
 }
 
 #[test]
+fn a_restore_announces_the_loss_that_its_backup_followed() {
+    let dir = lose_an_invoice_on_all_disks_but_one();
+    resume_without_the_disk_of_a3(&dir);
+    lab(&dir, &["start a3"]);
+    until(|| ask(&dir, "status")["waiting_for"].to_string().contains("are LOST from the ledger"));
+    assert!(!was_settled(&dir, 30));
+    lab(&dir, &["wipe a3", "start a3"]);
+    until(|| dir.spawn("backup take --to backups --cluster lab.json").finish().0 == Some(0));
+    lab(&dir, &["restore --from backups"]);
+    let file = fs::read_to_string(dir.path().join("lab.json")).unwrap();
+    assert!(file.contains(r#""loss": "unknown""#), "{file}");
+}
+
+#[test]
 fn the_procedure_for_two_histories_ends_with_a_new_ledger_id() {
     let dir = lose_an_invoice_on_all_disks_but_one();
     resume_without_the_disk_of_a3(&dir);
