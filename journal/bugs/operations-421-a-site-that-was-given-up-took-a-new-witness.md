@@ -1,6 +1,6 @@
 # operations-421: A site that a recovery had given up took a new witness, and served a second ledger
 
-**Status:** Fixed. A false `--stopped`, or an empty witness that is started with the old cluster file, still does it: see [clients-1](clients-1-paying-into-an-obsolete-site.md).
+**Status:** Fixed. `--stopped`, or an empty witness that is started with the old cluster file, still does it: see [clients-1](clients-1-paying-into-an-obsolete-site.md).
 
 **Found by:** A model that read 45a28ac3.
 

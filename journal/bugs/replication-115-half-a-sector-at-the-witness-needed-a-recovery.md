@@ -1,6 +1,6 @@
 # replication-115: A power loss that left half a sector at the witness stopped the ledger until a recovery
 
-**Status:** Fixed, unless a site holds the grant at the time.
+**Status:** Partly fixed. The wait is needed if a site holds the grant, and [remains without need in two cases](replication-424-half-a-sector-still-needs-a-recovery.md).
 
 **Found by:** A model that tested 8eb05ddc from outside.
 

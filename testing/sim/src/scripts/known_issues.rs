@@ -12,6 +12,8 @@ use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, revert_a2_after_only_b3_has_heard_of_it,
     settle_on_three_voters_and_freeze_two,
 };
+use super::power_losses::power_fails_and_the_witness_loses_its_last_writes;
+use super::recoveries::recover_without_risk;
 use crate::clock::ms;
 use crate::faults::FOR_EVER;
 use crate::nodes::*;
@@ -38,6 +40,7 @@ macro_rules! known_issues {
 }
 
 known_issues![
+    power_fails_after_a_recovery_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
     reverted_voter_meets_only_peers_that_it_never_answered_since: ProductionRoles => "without the committed entry",
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
@@ -145,4 +148,12 @@ fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
     world.pay_until_settled(A1);
     clone_with_memory(world, snapshot, B);
     world.expect_refusal_at(B);
+}
+
+/// No log closes the released grant that the recovery has made.
+fn power_fails_after_a_recovery_and_the_witness_loses_its_last_writes(world: &mut World) {
+    world.kill(ALL);
+    recover_without_risk(world, Nodes::default());
+    world.await_that("both sites serve", World::is_normal);
+    power_fails_and_the_witness_loses_its_last_writes(world);
 }
