@@ -62,6 +62,7 @@ fn the_reference_lists_exactly_the_options_of_a_node_and_the_witness() {
 fn the_reference_lists_exactly_the_environment_variables() {
     let mut variables = variables(&program());
     variables.insert(telemetry::LOG_FILTER_VARIABLE.to_owned());
+    variables.insert(server::VMCLOCK_VARIABLE.to_owned());
     assert_eq!(listed("Environment"), variables);
 }
 

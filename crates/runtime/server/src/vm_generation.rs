@@ -15,6 +15,8 @@ use anyhow::{Result, anyhow};
 
 use crate::StartAgain;
 
+/// The environment variable that gives the device another path.
+pub const VMCLOCK_VARIABLE: &str = "MERIDIAN_VMCLOCK";
 const DEVICE: &str = "/dev/vmclock0";
 /// The layout of `struct vmclock_abi`, in Linux's `vmclock-abi.h`.
 const MAGIC: &[u8] = b"VCLK";
@@ -30,7 +32,7 @@ pub(crate) struct VmGeneration {
 impl VmGeneration {
     /// Returns `None` if the machine has no such counter.
     pub fn find() -> Option<Self> {
-        let path = std::env::var_os("MERIDIAN_VMCLOCK").map_or(DEVICE.into(), PathBuf::from);
+        let path = std::env::var_os(VMCLOCK_VARIABLE).map_or(DEVICE.into(), PathBuf::from);
         Self::open(&path).unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 let path = path.display();
