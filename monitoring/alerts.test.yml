@@ -541,3 +541,18 @@ tests:
             exp_annotations:
               summary: The backup that was checked last cannot be restored.
               runbook: docs/runbook.md#meridianbackupunsound
+
+  - name: a loss that any data node knows of pages
+    interval: 1m
+    input_series:
+      - {series: 'meridian_transfers_lost{node="a1", site="a"}', values: 0 1}
+      - {series: 'meridian_transfers_lost{node="b1", site="b"}', values: 0 0}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: MeridianTransfersLost}
+      - eval_time: 1m
+        alertname: MeridianTransfersLost
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The ledger has had two histories, and the members have not been told of the loss.
+              runbook: docs/runbook.md#meridiantransferslost

@@ -14,6 +14,13 @@ groups:
           summary: No node says that it can serve every account.
           runbook: docs/runbook.md#meridianunavailable
 
+      - alert: MeridianTransfersLost
+        expr: max(meridian_transfers_lost{site!="witness"}) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The ledger has had two histories, and the members have not been told of the loss.
+          runbook: docs/runbook.md#meridiantransferslost
+
       - alert: MeridianOneSiteAlone
         expr: >-
           (max by (holder) (meridian_grant unless on (node) meridian_mode{mode="unavailable"} == 1)

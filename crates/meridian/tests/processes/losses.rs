@@ -121,6 +121,9 @@ fn a_loss_is_announced_although_the_node_that_showed_it_was_emptied() {
     lab(&dir, &["kill all", "wipe a3", "start all"]);
     assert!(was_settled(&dir, 10));
     until(|| says("--announce-loss"));
+    until(|| {
+        crate::monitoring::get(&dir, "b1", "/metrics").1.contains("\nmeridian_transfers_lost 1")
+    });
 
     lab(&dir, &["kill all"]);
     let report = dir.succeed("recover --yes --accept-loss any --timeout 60 --cluster lab.json");

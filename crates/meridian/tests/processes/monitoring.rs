@@ -8,7 +8,7 @@ use service::Caller;
 
 use crate::harness::{TIMEOUT, TestDir, https, https_once, member};
 
-fn get(dir: &TestDir, node: &str, path: &str) -> (u16, String) {
+pub fn get(dir: &TestDir, node: &str, path: &str) -> (u16, String) {
     https_once(&dir.cluster(), Caller::Operator, node, &format!("GET {path}"), "")
         .unwrap_or_default()
 }
@@ -136,10 +136,13 @@ fn the_metrics_show_a_failed_backup_check_until_one_passes() {
     let backups = fs::read_dir(dir.path().join("backups")).unwrap().map(|it| it.unwrap().path());
     let newest = backups.map(|it| it.join("manifest.json")).filter(|it| it.exists()).max();
     fs::write(newest.unwrap(), "damaged").unwrap();
+    // The first node of the cluster file can note the verdict, but cannot log it.
+    dir.succeed("lab cut a1:all --dir .");
     assert_eq!(run("backup check backups"), Some(1));
     assert_eq!(run("backup check backups --backup 1"), Some(0));
 
     await_failed(&dir, "backup_check", 1);
+    dir.succeed("lab heal --dir .");
     assert_eq!(run("backup take --full --to backups"), Some(0));
     assert_eq!(run("backup check backups"), Some(0));
     await_failed(&dir, "backup_check", 0);

@@ -76,6 +76,11 @@ impl Gauges {
             "1 if new transfers are refused, because disks are down to their reserve.",
             status.out_of_space.into(),
         );
+        self.one(
+            "transfers_lost",
+            "1 if the status says that transfers are or may be lost, until a recovery announces that.",
+            status.waiting_for.iter().any(|line| line.contains("LOST")).into(),
+        );
         self.one("holds_open", "Open holds in this node's replicas.", status.holds.open as f64);
         self.one(
             "holds_overdue_seconds",
