@@ -121,6 +121,7 @@ pub(crate) struct Doubt {
 pub(super) enum Cause {
     SitesDisagree,
     ClocksJumped,
+    SmallStep,
     LedgerIsAhead,
 }
 
@@ -136,7 +137,8 @@ impl Doubt {
     pub fn concerns(self, step: &PaymentStep, expires: Option<Timestamp>) -> bool {
         let is_in_span = |time| self.span.earliest < time && time <= self.span.latest;
         // A hold that began at too early a time would expire as soon as the clocks were set right.
-        matches!(step.action, StepAction::Hold(..)) && self.cause != Cause::LedgerIsAhead
+        matches!(step.action, StepAction::Hold(..))
+            && matches!(self.cause, Cause::SitesDisagree | Cause::ClocksJumped)
             || step.deadline().or(expires).is_some_and(is_in_span)
     }
 
@@ -147,7 +149,7 @@ impl Doubt {
             Cause::SitesDisagree => format!(
                 "the clocks to agree; they are {seconds} s apart, so holds, and steps whose time may have passed, get retry"
             ),
-            Cause::ClocksJumped => format!(
+            Cause::ClocksJumped | Cause::SmallStep => format!(
                 "the clocks to be set right; most have jumped by {seconds} s, so holds, and steps whose time may have passed, get retry. If they are right, restart two data nodes"
             ),
             Cause::LedgerIsAhead => format!(

@@ -371,9 +371,17 @@ impl Clocks {
         if !self.are_enough() || !self.hears_each_site() {
             return Some(Doubt::TOTAL);
         }
-        let Doubt { span, cause } = self.doubt(now)?;
+        let Some(Doubt { span, cause }) = self.doubt(now) else { return self.small_step(now) };
         let margin = if cause == Cause::LedgerIsAhead { 0 } else { WAY_TO_THE_LOG_MS };
         Some(Doubt { span: span.with(later(span.latest, margin)), cause })
+    }
+
+    /// The part of a small step forward that the time has yet to follow. The step may have been right.
+    fn small_step(&self, now: Time) -> Option<Doubt> {
+        let (believed, _) = self.estimate(now)?;
+        let shown = Estimate::of(self.heard(|it| it.wall_clock, now), None, self.ledger_time)?;
+        (shown.earliest > later(believed.latest, LEAD_MAX_MS / 4))
+            .then(|| Doubt { span: believed.with(shown.earliest), cause: Cause::SmallStep })
     }
 
     /// How many milliseconds the node's wall clock is ahead of the time that the ledger goes by.

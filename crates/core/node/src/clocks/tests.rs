@@ -435,6 +435,16 @@ fn a_witness_that_is_behind_the_ledger_delays_no_site_that_starts_alone() {
     cluster.expect(0, None);
 }
 
+#[test]
+fn a_small_step_of_every_clock_leaves_the_time_that_it_has_skipped_in_doubt() {
+    let mut cluster = Cluster::start([-900; 6]);
+    let doubt = |it: &Cluster| it.nodes[0].as_ref().unwrap().doubt_for_steps(it.now);
+    assert_eq!(doubt(&cluster), None);
+    cluster.leads_ms = [0; 6];
+    cluster.run();
+    assert_eq!(doubt(&cluster).map(|it| it.span.latest), Some(cluster.true_time()));
+}
+
 mod known_issues {
     use super::*;
 
