@@ -39,7 +39,7 @@ impl Heard {
 pub(super) struct Estimate {
     pub earliest: Timestamp,
     pub latest: Timestamp,
-    /// Whether a clock outside this site agrees with the median, or has done so.
+    /// Whether a confirmed clock, or one of each site, agrees with the median.
     pub is_confirmed: bool,
 }
 
@@ -58,7 +58,9 @@ impl Estimate {
         let (median, _) =
             middle(clocks.iter().filter(is_prompt)).filter(|&(_, count)| count >= 2)?;
         let mut agreeing = clocks.iter().filter(|it| it.agrees_with(median));
-        let is_confirmed = agreeing.clone().any(|it| it.is_confirmed || !it.is_in_own_site);
+        let site_agrees = |is_own| agreeing.clone().any(|it| it.is_in_own_site == is_own);
+        let is_confirmed =
+            agreeing.clone().any(|it| it.is_confirmed) || site_agrees(true) && site_agrees(false);
         let outvotes_one_clock =
             agreeing.any(|it| it.is_confirmed) && witness.is_some_and(|it| it.agrees_with(median));
         let mut estimate = Self { earliest: median, latest: median, is_confirmed };

@@ -207,7 +207,7 @@ impl Clocks {
         let estimate = Estimate::of(self.heard(Reading::believed, now), None, self.ledger_time);
         self.awaits_witness = estimate.is_some_and(|it| self.lacks_witness_for(it));
         let is_needed = estimate.is_some_and(|it| {
-            !it.is_confirmed && !self.needs_other_site
+            !it.is_confirmed && (!self.needs_other_site || self.hears_each_site())
                 || it.is_disputed()
                 || it.is_behind(self.ledger_time)
         });

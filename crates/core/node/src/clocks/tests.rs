@@ -445,6 +445,17 @@ fn a_small_step_of_every_clock_leaves_the_time_that_it_has_skipped_in_doubt() {
     assert_eq!(doubt(&cluster).map(|it| it.span.latest), Some(cluster.true_time()));
 }
 
+#[test]
+fn a_site_that_started_slow_is_not_believed_against_one_right_clock_and_the_witness() {
+    let mut cluster = Cluster::start([-5_000, -5_000, -5_000, 0, 0, 0]);
+    cluster.nodes[4..].fill_with(|| None);
+    cluster.run();
+    cluster.expect(-5_000, Some(Cause::SitesDisagree));
+    // The same readings, if it is the one clock that is wrong.
+    cluster.witness_lead_ms = Some(-5_000);
+    cluster.expect(-5_000, None);
+}
+
 mod known_issues {
     use super::*;
 
