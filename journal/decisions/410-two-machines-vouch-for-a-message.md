@@ -32,3 +32,5 @@ These are the medians of three runs of `meridian bench --seconds 8 --accounts 50
 | 12 at 40,000/s | 10.5 and 14.9 ms | 11.3 and 16.0 ms |
 | 12 at 250,000/s | 49 and 80 ms | 61 and 123 ms |
 | 6 at 600,000/s: answered | 361,000/s | 349,000/s |
+
+A model acting as a tester found one more cost. With five machines in a lone site, two cut links inside it pause the ledger for 1.2 s, where they took 0.1 s. Probably a node then hears only one other replica.

@@ -18,7 +18,6 @@ Only the last was built, and none was timed.
 ## The rules
 - A clock is *confirmed* once it has agreed with one of the other site, with a confirmed one, or with the witness's while its site serves alone. Two dissenting clocks of the other site end that, and so does a correction.
 - A lone site without a confirmed clock has no time until it has heard the witness's. If they differ, the time between them is in doubt. So it is if all data nodes are behind the ledger's time, and the witness is not.
-- A witness that is behind the ledger's time puts nothing in doubt.
 - A confirmed site and the witness outvote a single clock.
 - A jump of an unconfirmed clock to the witness's steady time is a correction. A confirmed clock needs two peers for that.
 - Nobody asks the witness while the clocks agree and are confirmed.

@@ -65,8 +65,7 @@ impl Estimate {
             agreeing.any(|it| it.is_confirmed) && witness.is_some_and(|it| it.agrees_with(median));
         let mut estimate = Self { earliest: median, latest: median, is_confirmed };
         if let Some(witness) = witness.filter(|it| !it.agrees_with(median))
-            && witness.may_reach(ledger_time)
-            && (!is_confirmed || estimate.is_behind(ledger_time))
+            && (!is_confirmed || estimate.is_behind(ledger_time) && witness.may_reach(ledger_time))
         {
             estimate = estimate.with(witness.time);
         }

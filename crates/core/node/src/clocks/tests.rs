@@ -428,11 +428,14 @@ fn a_lone_sites_fast_clocks_need_the_witness_also_if_they_differ_from_each_other
 }
 
 #[test]
-fn a_witness_that_is_behind_the_ledger_delays_no_site_that_starts_alone() {
-    let mut cluster = Cluster { witness_lead_ms: Some(-60_000), ..Cluster::start_alone(0) };
-    let stopped_at = cluster.true_time();
-    cluster.nodes.iter_mut().flatten().for_each(|it| it.note_ledger_time(stopped_at));
-    cluster.expect(0, None);
+fn a_leap_second_at_the_witness_does_not_let_a_fast_site_take_the_time_along() {
+    let mut cluster = Cluster { witness_lead_ms: Some(-1_000), ..Cluster::start_alone(DAY) };
+    cluster.run();
+    let ledger_time = later(cluster.true_time(), LEAD_MAX_MS);
+    for clocks in cluster.nodes.iter_mut().flatten() {
+        clocks.note_ledger_time(ledger_time);
+        assert!(clocks.entry_time(cluster.now) <= Some(ledger_time));
+    }
 }
 
 #[test]
