@@ -356,8 +356,8 @@ These patches are not part of the product.
 - [Hysteresis for the choice of the nearest replica](experiments/nearest-with-hysteresis/README.md)
 - [A start's threads take turns at the disk](experiments/start-in-turns/README.md)
 - [What a confirmed payment costs to execute](experiments/step-cost/README.md)
-- [# Three of the four data voters](experiments/three-of-four-voters/README.md)
-- [# Withholding the requests that their senders say were declined](experiments/withholding/README.md)
+- [Three of the four data voters](experiments/three-of-four-voters/README.md)
+- [Withholding the requests that their senders say were declined](experiments/withholding/README.md)
 
 ## Bugs
 
