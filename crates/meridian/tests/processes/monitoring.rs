@@ -204,12 +204,13 @@ fn the_metrics_and_the_log_tell_of_a_lost_site_and_its_return() {
     let log = || fs::read_to_string(dir.lab().log_file("a1")).unwrap();
     let before = log().len();
     // The grant could otherwise arrive before a1 has seen any pause, and it would have none to log.
-    dir.succeed("lab pause witness --dir .");
+    // The witness is not frozen, because after a second of that it would wait for site B.
+    dir.succeed("lab cut witness:all --dir .");
     dir.succeed("lab kill b --dir .");
     eventually(|| log()[before..].contains(r#"event="unavailable""#));
     // A pause under 50 ms is not logged if a1 had seen every loss before it began.
     thread::sleep(Duration::from_millis(500));
-    dir.succeed("lab resume witness --dir .");
+    dir.succeed("lab heal --dir .");
     eventually(|| metric(&dir, "a1", r#"meridian_mode{mode="degraded"}"#) == 1.0);
     assert_eq!(metric(&dir, "a1", r#"meridian_grant{holder="a"}"#), 1.0);
     assert_eq!(metric(&dir, "a1", r#"meridian_peer_up{peer="b2",peer_site="b"}"#), 0.0);
