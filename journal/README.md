@@ -58,6 +58,9 @@ These ten decisions explain the system, and are best read in this order.
 - [340 After a full stop, wait for whoever may know more](decisions/340-after-a-full-stop-wait-for-whoever-may-know-more.md)
 - [341 A larger quorum does not stop a cloned voter](decisions/341-a-larger-quorum-does-not-stop-a-clone.md)
 - [370 The second copy comes before a short pause](decisions/370-the-second-copy-comes-before-a-short-pause.md)
+- [405 Every data node stores that a history was lost](decisions/405-every-node-stores-that-a-history-was-lost.md)
+- [406 Pin the place at which a replica was last heard](decisions/406-pin-the-place-where-a-replica-was-last-heard.md)
+- [407 Ask the hypervisor whether the machine is a copy](decisions/407-ask-the-hypervisor-about-clones.md)
 
 ### Transfers and reads
 
@@ -82,6 +85,8 @@ These ten decisions explain the system, and are best read in this order.
 - [301 A post is as fast as its hold, and both cost less](decisions/301-a-post-as-fast-as-its-hold.md)
 - [355 A hold reserves room in the accounts that it will credit](decisions/355-holds-reserve-room.md)
 - [357 A node leaves its clock's jumps out, and sites that disagree give the earlier time](decisions/357-which-clocks-to-believe.md)
+- [410 A message between machines needs two senders](decisions/410-two-machines-vouch-for-a-message.md)
+- [411 The witness breaks ties between clocks](decisions/411-the-witness-breaks-ties-between-clocks.md)
 
 ### Feeds, lookups, cut-offs and account changes
 
@@ -188,6 +193,8 @@ These ten decisions explain the system, and are best read in this order.
 - [351 A CSV row is refused only if it has two readings](decisions/351-a-csv-row-is-refused-only-if-it-has-two-readings.md)
 - [352 The commands remember what they called unpaid](decisions/352-the-commands-remember-what-they-called-unpaid.md)
 - [356 The gateway tells the ledger which votes are revoked](decisions/356-revoked-votes.md)
+- [415 A machine's arrival ends one generation, however many hosts make it](decisions/415-a-machines-arrival-marks-its-range.md)
+- [416 A node announces a revocation of nodes before it makes it](decisions/416-revocations-of-nodes-are-announced.md)
 
 ### Operating a cluster
 
@@ -228,6 +235,7 @@ These ten decisions explain the system, and are best read in this order.
 - [143 A recovery fences the lost machines that it can reach](decisions/143-fence-the-machines-that-are-given-up.md)
 - [345 Without the witness, a recovery waits until the senders say which requests to execute](decisions/345-the-senders-decide-what-a-recovery-cannot.md)
 - [346 A ledger that follows a loss withdraws the permissions that a lost act could have ended](decisions/346-a-loss-withdraws-permissions.md)
+- [400 A request in doubt gets the outcome that its sender was told, or none](decisions/400-no-outcome-contradicts-an-answer.md)
 
 ### Testing
 
@@ -358,6 +366,8 @@ These patches are not part of the product.
 - [What a confirmed payment costs to execute](experiments/step-cost/README.md)
 - [Three of the four data voters](experiments/three-of-four-voters/README.md)
 - [Withholding the requests that their senders say were declined](experiments/withholding/README.md)
+- [Scripts that pay as the owner](experiments/scripts-pay-as-the-owner/README.md)
+- [Refusing an unknown owner in the API](experiments/unknown-owners/refuse-in-the-api.patch)
 
 ## Bugs
 
@@ -447,6 +457,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-172](bugs/clients-172-a-partly-posted-hold-is-called-paid.md) | `meridian batch` called a hold that was posted in part wholly paid | Fixed |
 | [clients-173](bugs/clients-173-python-refuses-a-sound-key-file.md) | The Python client crashed on some files that hold a key and a certificate | Fixed |
 | [clients-174](bugs/clients-174-prepaid-lookups-outlast-a-raised-limit.md) | A stopped batch's lookups blocked reads after the limit was raised, and starved the file's next part | Partly fixed |
+| [clients-460](bugs/clients-460-an-amount-with-one-decimal.md) | `meridian batch` paid 25 for the amount `25,5` | Fixed |
+| [clients-471](bugs/clients-471-a-lost-hold-and-a-lost-penny.md) | After a restore, `batch` paid a row in full whose rest it had called unpaid | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -458,8 +470,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [ledger-8](bugs/ledger-8-corrupt-epoch-number-is-believed.md) | A corrupt epoch number is believed, and stops the ledger for good | Fixed |
 | [ledger-9](bugs/ledger-9-a-leader-without-a-time-looks-healthy.md) | A leader without a second clock logged no transfer, while every node said `normal` and ready | Fixed |
 | [ledger-10](bugs/ledger-10-a-flipped-bit-makes-a-used-id-seem-new.md) | One flipped bit in the dedup window made a used ID seem new | Fixed |
-| [ledger-20](bugs/ledger-20-a-corrupt-machine-halts-a-healthy-one.md) | A machine with corrupt memory halts a healthy one | Partly fixed |
-| [ledger-21](bugs/ledger-21-a-wrong-result-is-logged.md) | One corrupt machine gets a wrong result logged, and the runbook did not cover the wait that follows | Partly fixed |
+| [ledger-20](bugs/ledger-20-a-corrupt-machine-halts-a-healthy-one.md) | A machine with corrupt memory halts a healthy one | Fixed |
+| [ledger-21](bugs/ledger-21-a-wrong-result-is-logged.md) | One corrupt machine gets a wrong result logged, and the runbook did not cover the wait that follows | Fixed |
 | [ledger-23](bugs/ledger-23-a-scan-took-new-records-for-damage.md) | A feed's scan could take a newly appended record for damage | Fixed |
 | [ledger-35](bugs/ledger-35-a-jump-of-the-monotonic-clock-moves-the-time.md) | A jump of the leader's monotonic clock put settlement times up to a second ahead | Fixed |
 | [ledger-36](bugs/ledger-36-a-payee-reads-why-the-payer-was-declined.md) | A payee reads why the payer was declined | Fixed |
@@ -489,7 +501,16 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [ledger-246](bugs/ledger-246-a-refused-opening-opened-the-account.md) | An opening was refused, and the same request then opened the account | Fixed |
 | [ledger-247](bugs/ledger-247-pages-of-declines-went-back-in-time.md) | The pages of a member's declines went back in time | Fixed |
 | [ledger-289](bugs/ledger-289-one-slow-clock-of-two-lets-deadlines-pass.md) | One slow clock of only two let payments settle after their deadlines | Fixed |
-| [ledger-290](bugs/ledger-290-one-slow-clock-stops-every-hold.md) | One slow clock stops every hold, if it is all that is heard of its site | Open |
+| [ledger-290](bugs/ledger-290-one-slow-clock-stops-every-hold.md) | One slow clock stops every hold, if it is all that is heard of its site | Fixed |
+| [ledger-440](bugs/ledger-440-clocks-that-are-set-right-after-the-start-are-not-believed.md) | Clocks that were set right just after the start were not believed | Fixed |
+| [ledger-441](bugs/ledger-441-one-restarted-node-confirms-a-jump.md) | In a lone site, one restarted node confirmed a jump of the clocks | Fixed |
+| [ledger-442](bugs/ledger-442-small-jumps-pass-the-promised-200-ms.md) | Small jumps of the clocks passed the promised 200 ms | Fixed |
+| [ledger-443](bugs/ledger-443-a-forbidden-block-takes-effect-later.md) | A block that was refused for good took effect later | Fixed |
+| [ledger-444](bugs/ledger-444-a-gateway-that-hears-too-few-clocks-has-no-doubt.md) | A gateway that heard too few clocks let payments settle after their deadlines | Fixed |
+| [ledger-445](bugs/ledger-445-a-dispute-within-a-site-waives-the-witness.md) | A dispute within a lone site waived the witness's clock | Fixed |
+| [ledger-446](bugs/ledger-446-the-witness-clock-stops-holds.md) | A wrong clock at the witness stops holds once a lone site restarts | Open |
+| [ledger-447](bugs/ledger-447-a-small-correction-lets-deadlines-pass.md) | After a correction of under a second, late payments settled | Fixed |
+| [ledger-448](bugs/ledger-448-a-slow-site-is-believed-against-the-witness.md) | A site that started slow was believed against one right clock and the witness | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -535,7 +556,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-83](bugs/liveness-83-two-candidates-waited-for-each-other.md) | Two candidates waited for each other | Fixed |
 | [liveness-84](bugs/liveness-84-the-first-site-to-meet-a-stall-was-evicted.md) | The first site to meet a shared stall was evicted | Fixed |
 | [liveness-85](bugs/liveness-85-three-random-runs-fail.md) | Three random runs fail | Open |
-| [liveness-90](bugs/liveness-90-several-slow-disks-hide-among-busy-nodes.md) | Several slow disks hide among busy nodes | Open |
+| [liveness-90](bugs/liveness-90-several-slow-disks-hide-among-busy-nodes.md) | Several slow disks hide among busy nodes | Fixed |
 | [liveness-91](bugs/liveness-91-waits-for-a-core-kept-a-member-on-one-thread.md) | Waits for a core kept a member on one thread | Fixed |
 | [liveness-119](bugs/liveness-119-a-short-stall-beside-a-slow-link-cost-the-second-copy.md) | Beside a slightly slow link, one short stall of a site's disks cost the second copy | Fixed |
 | [liveness-208](bugs/liveness-208-a-hung-read-holds-every-lookup.md) | A node whose reads hung stayed ready, and refused transfers | Fixed |
@@ -551,6 +572,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-267](bugs/liveness-267-the-grant-went-to-a-failing-uplink.md) | The grant went to the site whose uplink was failing | Fixed |
 | [liveness-268](bugs/liveness-268-a-clock-past-the-certificates-cut-a-node-off.md) | A clock past the certificates' expiry cut its node off | Fixed |
 | [liveness-288](bugs/liveness-288-slow-disks-pause-the-ledger-for-a-second.md) | A site's slow disks can pause the ledger for 1.1 s | Open |
+| [liveness-485](bugs/liveness-485-short-flaps-cost-two-pauses.md) | A link that flaps briefly costs two pauses, and not one | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -574,7 +596,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [membership-33](bugs/membership-33-replace-at-a-second-host-revokes-the-new-machine.md) | `machines replace`, run again at another admin host while the new machine is down, revokes that machine's certificate | Fixed |
 | [membership-34](bugs/membership-34-a-stale-mark-of-a-replacement.md) | An admin host whose own replacement had come to nothing took another host's for it, and revoked the new machine's certificate | Fixed |
 | [membership-35](bugs/membership-35-a-repeated-replacement-revokes-a-later-one.md) | A finished replacement that was run again revoked the certificate of a later one | Fixed |
-| [membership-37](bugs/membership-37-two-hosts-replace-one-machine-at-once.md) | Two admin hosts that replace one machine at once both succeed, and one revokes the other's certificate | Open |
+| [membership-37](bugs/membership-37-two-hosts-replace-one-machine-at-once.md) | Two admin hosts that replace one machine at once both succeed, and one revokes the other's certificate | Fixed |
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
 | [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
 | [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |
@@ -625,7 +647,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-74](bugs/operations-74-a-late-removal-revoked-a-new-machine.md) | A removal that ended late revoked the certificate of a new machine with the same name | Fixed |
 | [operations-76](bugs/operations-76-a-rehearsals-backup-becomes-a-real-ledger.md) | A rehearsal's backup could be restored as a real ledger | Fixed |
 | [operations-77](bugs/operations-77-a-refused-restore-takes-a-lab-apart.md) | `lab restore` took a rehearsal's lab apart, and then refused its backup | Fixed |
-| [operations-80](bugs/operations-80-add-at-a-second-host-revokes-the-new-machine.md) | `machines add` for a name that was used before, run again at another admin host, revokes the new machine's certificate | Open |
+| [operations-80](bugs/operations-80-add-at-a-second-host-revokes-the-new-machine.md) | `machines add` for a name that was used before, run again at another admin host, revokes the new machine's certificate | Fixed |
 | [operations-86](bugs/operations-86-a-congested-link-falsifies-the-time-to-resend-from.md) | After a congested link, `recover` named too late a time, and transfers from before it were lost | Fixed |
 | [operations-87](bugs/operations-87-the-status-did-not-name-a-late-node.md) | The status showed nothing wrong while a node behind a congested link refused every call | Fixed |
 | [operations-90](bugs/operations-90-an-abandoned-run-blocks-a-resumed-recovery.md) | A directory that an abandoned run had converted blocked a resumed recovery, which named no way out | Fixed |
@@ -649,9 +671,18 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-141](bugs/operations-141-a-site-of-the-earlier-release-is-never-told.md) | A site that was given up amid an upgrade never learned of its successor | Fixed |
 | [operations-146](bugs/operations-146-a-block-is-listed-as-an-unblock.md) | A recovery listed a member's block as an unblock | Fixed |
 | [operations-287](bugs/operations-287-a-slow-backup-is-audited-twice.md) | A backup that needed a second cut was audited as two | Fixed |
+| [operations-421](bugs/operations-421-a-site-that-was-given-up-took-a-new-witness.md) | A site that a recovery had given up took a new witness, and served a second ledger | Fixed |
+| [operations-423](bugs/operations-423-a-restore-hid-a-stored-loss.md) | A restore dropped the finding of a lost history | Fixed |
+| [operations-480](bugs/operations-480-the-console-misreported-payments.md) | The console misreported holds, returns, legs and references | Fixed |
+| [operations-481](bugs/operations-481-the-console-showed-a-lost-ledger.md) | The console showed a lost ledger as current, and did not follow the machines | Fixed |
+| [operations-482](bugs/operations-482-the-console-understated-outages.md) | The console understated outages, and hid approved proposals | Fixed |
+| [operations-483](bugs/operations-483-alerts-missed-two-dangers.md) | Nobody was paged when the next fault would stop service, and a node's old view raised a page | Fixed |
+| [operations-484](bugs/operations-484-failing-scans-were-not-named.md) | The status did not name a disk on which only scans fail | Fixed |
+| [operations-487](bugs/operations-487-two-findings-raised-no-alert.md) | A failed check during a cut, and a stored loss, raised no alert | Fixed |
+| [operations-520](bugs/operations-520-a-test-froze-the-witness-for-too-long.md) | A test of the log froze the witness for too long | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
-| [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
+| [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
 | [promises-5](bugs/promises-5-commits-that-a-recovery-gave-up-came-back.md) | Commits that a recovery had given up came back from a log that followed a gap | Fixed |
 | [promises-9](bugs/promises-9-the-simulator-ordered-two-copies-by-their-starts.md) | The simulator took the copy of a machine that started last for the later one | Fixed |
 | [promises-10](bugs/promises-10-simulated-dry-runs-skipped-the-comparison-of-clocks.md) | The simulator's dry runs skipped the command's comparison of clocks | Fixed |
@@ -659,9 +690,12 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-12](bugs/promises-12-two-plants-escaped-their-tests.md) | Two planted bugs escaped the tests that were named for them | Fixed |
 | [promises-13](bugs/promises-13-a-test-of-the-log-raced-with-the-grant.md) | A test of the log failed now and then | Fixed |
 | [promises-14](bugs/promises-14-a-script-no-longer-reached-its-situation.md) | A script passed without reaching its situation | Fixed |
-| [promises-15](bugs/promises-15-a-verification-spans-a-migration.md) | A verification that spans a migration calls a sound cluster unsound | Fixed |
+| [promises-15](bugs/promises-15-a-verification-spans-a-migration.md) | A verification that spans a migration calls a sound cluster unsound | Partly fixed |
 | [promises-16](bugs/promises-16-a-resent-step-is-forbidden.md) | The manual did not say that a resent step can be `forbidden` | Fixed |
 | [promises-145](bugs/promises-145-withholding-undoes-settled-transfers.md) | A recovery that withheld requests undid settled transfers, and erased declines | Fixed |
+| [promises-403](bugs/promises-403-an-intact-witness-had-missed-a-leader.md) | A recovery beside a witness that had merely been down paid a declined transfer | Fixed |
+| [promises-404](bugs/promises-404-a-recovery-makes-a-refused-opening.md) | A recovery made an opening that had been refused, and a payment reached another member | Fixed |
+| [promises-486](bugs/promises-486-tests-had-become-weaker.md) | Tests and promises had become weaker after failing runs | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
@@ -708,9 +742,10 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-111](bugs/replication-111-the-ledger-resumed-without-its-learners.md) | After a full stop the ledger resumed without a learner that had the last copy of a transfer | Fixed |
 | [replication-112](bugs/replication-112-a-restored-cluster-served-on-one-copy-of-its-history.md) | A restored or refilled site voted with one copy of the old history | Fixed |
 | [replication-113](bugs/replication-113-a-given-up-machine-vouched-for-a-given-up-site.md) | One machine of the other site kept a lone site answering after a recovery had given both up | Fixed |
-| [replication-114](bugs/replication-114-emptying-a-node-hides-the-transfers-that-it-held.md) | Emptying the node that holds lost transfers leaves no trace of the loss | Open |
+| [replication-114](bugs/replication-114-emptying-a-node-hides-the-transfers-that-it-held.md) | Emptying the node that holds lost transfers leaves no trace of the loss | Fixed |
 | [replication-115](bugs/replication-115-half-a-sector-at-the-witness-needed-a-recovery.md) | A power loss that left half a sector at the witness stopped the ledger until a recovery | Partly fixed |
-| [replication-116](bugs/replication-116-unevenly-slow-disks-were-evicted-late.md) | A site whose disks were all too slow, but unevenly, was evicted after six seconds | Partly fixed |
+| [replication-116](bugs/replication-116-unevenly-slow-disks-were-evicted-late.md) | A site whose disks were all too slow, but unevenly, was evicted after six seconds | Fixed |
+| [replication-424](bugs/replication-424-half-a-sector-still-needs-a-recovery.md) | Half a sector at the witness still needs a recovery in two cases | Open |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -733,7 +768,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-21](bugs/security-21-a-witness-vouches-without-proof.md) | A witness that knew of a revocation vouched for the revoked key | Fixed |
 | [security-22](bugs/security-22-an-unproved-revocation-keeps-nodes-apart.md) | A revocation that only the witness had kept two data nodes from connecting | Fixed |
 | [security-24](bugs/security-24-a-peer-without-an-address-counts-as-heard.md) | A node counted peers for which it had no address as heard, and acted for a revoked operator | Fixed |
-| [security-25](bugs/security-25-revocations-in-a-row-stop-the-ledger.md) | Revocations that followed each other closely stopped the ledger without `force` | Partly fixed |
+| [security-25](bugs/security-25-revocations-in-a-row-stop-the-ledger.md) | Revocations that followed each other closely stopped the ledger without `force` | Fixed |
 | [security-26](bugs/security-26-a-false-witness-fills-the-console.md) | A false witness could give the console a false status, and false balances and outcomes | Fixed |
 | [security-27](bugs/security-27-http2-without-a-preface-stays-open.md) | A connection that never began HTTP/2 was never closed | Fixed |
 | [security-28](bugs/security-28-superseded-shuts-out-a-node-that-is-out-of-touch.md) | `certs revoke --superseded` revoked the certificate that a node still presented | Fixed |
@@ -782,6 +817,20 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-284](bugs/security-284-a-full-list-of-revocations.md) | A full list of revocations kept every stolen key valid | Fixed |
 | [security-285](bugs/security-285-a-silent-grpc-call-over-http1.md) | A gRPC call over HTTP/1.1 could wait for its body for ever | Fixed |
 | [security-286](bugs/security-286-a-long-list-of-limits-stops-the-ledger.md) | A long list of rate limits stopped the ledger, and kept its author from being revoked | Fixed |
+| [security-400](bugs/security-400-a-restore-takes-an-older-backup.md) | A restore took an older backup, because the newest had been deleted | Fixed |
+| [security-401](bugs/security-401-a-copy-stays-out-of-the-audit-log.md) | An operator could copy the ledger, and keep that out of the audit log | Fixed |
+| [security-402](bugs/security-402-earlier-rules-end-the-two-person-rule.md) | A restore that took the rules back turned the two-person rule off | Fixed |
+| [security-420](bugs/security-420-unwritten-statements-counted-as-saved.md) | The witness counted its statements as saved although the write had failed | Fixed |
+| [security-461](bugs/security-461-four-members-fill-the-memory-pool.md) | Four members could make a node refuse every other for lack of memory | Fixed |
+| [security-462](bugs/security-462-all-nodes-expire-at-once.md) | Every node's certificate expired in the same second | Fixed |
+| [security-463](bugs/security-463-keys-of-an-abandoned-restore.md) | A revocation by name misses the certificates of an abandoned successor | Partly fixed |
+| [security-464](bugs/security-464-one-operator-revokes-the-others.md) | One operator with the role `cluster` can revoke all the others, or stop the ledger | Open |
+| [security-465](bugs/security-465-clients-check-no-revocations.md) | A client believes a node whose key has been revoked | Open |
+| [security-466](bugs/security-466-a-member-uses-up-anothers-id.md) | A member can use up another's transfer ID, if it can guess it | Open |
+| [security-467](bugs/security-467-stopped-nodes-vouch-for-a-revoked-key.md) | Nodes that have all missed a revocation vouch for the key to each other | Open |
+| [security-468](bugs/security-468-advisories-are-not-checked.md) | `cargo deny check advisories` has never given a result | Open |
+| [security-469](bugs/security-469-the-audit-log-can-miss-a-change-of-machines.md) | The audit log can miss who changed a machine or began a verification | Open |
+| [security-470](bugs/security-470-an-approval-from-before-the-upgrade.md) | An approval from before the upgrade did not bind the account's owner | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -828,7 +877,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-117](bugs/storage-117-copies-damaged-apart-were-never-mended.md) | An object whose copies were damaged in different blocks was never mended | Fixed |
 | [storage-142](bugs/storage-142-backup-upload-seals-another-history.md) | `backup upload` put another history under a live object's name | Fixed |
 | [storage-143](bugs/storage-143-a-fallback-keeps-a-gap-open-after-a-recovery.md) | After a recovery, a fallback could keep a gap in the archive open for ever | Fixed |
-| [storage-144](bugs/storage-144-some-fallbacks-cannot-be-used.md) | A recovery cannot use some fallbacks | Open |
+| [storage-144](bugs/storage-144-some-fallbacks-cannot-be-used.md) | A recovery cannot use some fallbacks | Fixed |
 | [storage-194](bugs/storage-194-questions-about-today-read-old-records.md) | With the object stores down, a feed that was up to date delivered no new payment | Fixed |
 | [storage-200](bugs/storage-200-a-transfer-id-passes-for-an-archive-record.md) | One member's transfer ID stopped five nodes at the next state transfer | Fixed |
 | [storage-201](bugs/storage-201-a-backfill-copies-a-damaged-run-for-ever.md) | A backfill copied one damaged index file for ever | Fixed |
@@ -850,6 +899,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-244](bugs/storage-244-reads-used-up-the-reserve.md) | Reads used up the reserve of disk while a node was down | Fixed |
 | [storage-245](bugs/storage-245-disks-that-filled-in-turn-ended-their-nodes.md) | Disks that filled one after another ended their nodes one by one | Fixed |
 | [storage-280](bugs/storage-280-two-s3-tests-share-a-port.md) | Two tests of S3 sometimes shared a server | Fixed |
+| [storage-422](bugs/storage-422-a-destroyed-site-could-not-be-rebuilt.md) | With object storage, a destroyed site could not be rebuilt | Fixed |
 
 ## How to read an entry
 
