@@ -479,6 +479,26 @@ fn a_removal_that_is_suspended_just_before_it_revokes_spares_a_new_machine_of_th
     dir.succeed("lab up --dir .");
 }
 
+/// A directory in the place of the certificate's file stops the command just after it has issued that.
+#[test]
+fn another_admin_hosts_revocation_covers_the_key_of_an_interrupted_addition() {
+    let dir = TestDir::with_lab();
+    let (cluster, a4) = (dir.cluster(), config::Identity::Node("a4".into()));
+    let of_a3 = cluster.node("a3").unwrap().cert.strip_prefix(cluster.directory()).unwrap();
+    fs::create_dir_all(dir.path().join(of_a3.to_str().unwrap().replace("a3", "a4"))).unwrap();
+    assert_ne!(dir.spawn("lab add a4 --dir .").finish().0, Some(0));
+    let issued = cluster.issued().unwrap().into_iter().find(|it| it.identity == a4).unwrap();
+
+    let ranges_at = |node| {
+        let answer = https(&cluster, Caller::Operator, node, "GET /v1/policy", &Value::Null);
+        let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
+        Vec::from_iter(policy.ranges())
+    };
+    let known = ["a1", "a2", "a3", "b1", "b2", "b3"].into_iter().flat_map(ranges_at);
+    let next = config::Generations::new(cluster.id, known).all_of(&a4);
+    assert!(next.covers(issued.serial), "the key would outlive its revocation");
+}
+
 /// Only a3 takes the first connection, and it has heard of the first replacement and not of the second.
 #[test]
 fn a_repeated_replacement_does_not_succeed_on_the_word_of_a_node_that_is_cut_off() {
