@@ -27,6 +27,7 @@ const FILE: &str = "unpaid-transfers.txt";
 const LOOKUPS_IN_FLIGHT: usize = 100;
 const NAMED_MAX: usize = 10;
 const PAID: &str = "has been paid in this ledger, so its replacement must not be";
+const HELD: &str = "was a hold: in the place of step 3, resend the hold and any post or void";
 
 pub struct Unpaid {
     path: PathBuf,
@@ -70,6 +71,7 @@ impl Unpaid {
                 return Ok(None);
             }
             let danger = match client.stored_answer(step).await? {
+                None if as_unheld(&step).is_some_and(|it| self.earlier.contains(&it)) => Some(HELD),
                 None => Some("would be paid now"),
                 Some(PaymentAnswer::Decided { result, .. })
                     if !matches!(result.outcome, StepOutcome::Declined(_)) =>
@@ -96,7 +98,7 @@ impl Unpaid {
         if !dangers.is_empty() {
             bail!(
                 "nothing was sent, because it could pay twice. These transfers were reported as not \
-                 paid, and a recovery or a restore has lost that answer:\n{}\nTake step 3 of \
+                 paid, or were holds, and a recovery or a restore has lost that answer:\n{}\nTake step 3 of \
                  docs/ledger-change.md for each, and then leave it out. If you have not replaced one \
                  and want it paid, delete its lines from {}",
                 dangers.join("\n"),
@@ -122,10 +124,14 @@ impl Unpaid {
         self.write(&transfer);
     }
 
-    /// Notes a transfer whose ID is that of a hold on the same terms. What is not posted of that may be
-    /// paid under another ID.
-    pub fn note_twin_of_hold(&mut self, step: &PaymentStep) {
-        as_unheld(step).iter().for_each(|it| self.write(it));
+    /// Notes a transfer if `twin`, which has its ID, accounts and amount, is a hold that has not settled
+    /// in full. What is not posted of that may be paid under another ID.
+    pub fn note_twin(&mut self, step: &PaymentStep, twin: &PaymentHistory) {
+        let is_paid = matches!(twin.state().outcome, StepOutcome::Settled)
+            && twin.state().amount == step.payment.first_leg().amount;
+        if matches!(twin.terms.action, StepAction::Hold(..)) && !is_paid {
+            as_unheld(step).iter().for_each(|it| self.write(it));
+        }
     }
 
     fn write(&mut self, transfer: &str) {

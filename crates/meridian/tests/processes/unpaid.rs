@@ -138,7 +138,29 @@ fn a_lost_hold_that_was_posted_in_part_and_a_lost_decline_of_1_are_not_paid_by_t
     let (status, report) = run("batch rows.csv --member 7");
     let is_named = |id: &String| report["message"].as_str().is_some_and(|it| it.contains(id));
     assert!(status == Some(2) && is_named(&held) && is_named(&penny), "{report}");
+    assert!(is_named(&format!("{held} was a hold")), "{report}");
     assert_eq!(run(&hold).1["outcome"], "held");
+}
+
+#[test]
+fn a_lost_hold_that_was_posted_in_full_is_paid_again_by_the_same_file() {
+    let dir = lab_where_account_12_has(900);
+    let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish();
+    let id = "0c0ffee0-0000-4000-8000-000000000001";
+    dir.succeed("backup take --to backups --cluster lab.json");
+    run(&format!(
+        "transfer --member 7 --id {id} --debit 12 --credit 34 --amount 500 --hold-seconds 600"
+    ));
+    assert_eq!(run(&format!("post {id} --member 8")).1["outcome"], "settled");
+    let rows = format!("id,debit,credit,amount\n{id},12,34,500\n");
+    fs::write(dir.path().join("rows.csv"), rows).unwrap();
+    let report = run("batch rows.csv --member 7").1;
+    assert!(report.to_string().contains("already paid"), "{report}");
+
+    dir.succeed("lab restore --from backups --dir .");
+    let (status, report) = run("batch rows.csv --member 7");
+    assert_eq!(status, Some(0), "{report}");
+    assert_eq!(run("balance 34").1["balance"], "500");
 }
 
 #[test]

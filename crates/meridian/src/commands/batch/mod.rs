@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{CutoffNumber, Outcome, PaymentStep, StepAction, StepOutcome};
+use ledger::{CutoffNumber, Outcome, PaymentStep, StepOutcome};
 use service::{Call, PaymentCall, PaymentHistory, Reply, RetryReason};
 use tempfile::SpooledTempFile;
 use wire::{BATCH_MAX, Problem};
@@ -133,9 +133,7 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
         for (at, (row, answer)) in part.into_iter().zip(answers).enumerate() {
             match (&twins, answer) {
                 (Ok(twins), _) if let Some(twin) = &twins[at] => {
-                    if matches!(twin.terms.action, StepAction::Hold(..)) {
-                        unpaid.note_twin_of_hold(&row.1);
-                    }
+                    unpaid.note_twin(&row.1, twin);
                     tally.count_twin(row, twin.state().amount)?
                 }
                 (Err(CallError::LedgerChanged(change)), _) => return Err((*change).into()),
