@@ -205,15 +205,23 @@ impl<const N: usize> CsvFile<N> {
         let is_sum = |it: &&Column| matches!(it.holds, Holds::Money | Holds::Limit);
         let is_optional = |&at: &usize| self.column_at(at).is_none_or(|it| it.holds == Holds::Text);
         let unquoted = |at| self.records.get(at).filter(|it| !it.was_quoted).map(|it| it.text);
-        let shifted = |at, sum, left_out| {
-            (at != left_out).then(|| at + usize::from(sum < at && at < left_out))
+        let shifted = |at, sum, left_out: &[usize]| {
+            let shift = left_out.iter().filter(|&&it| sum < at && at < it).count();
+            (!left_out.contains(&at)).then_some(at + shift)
+        };
+        // Each comma in the sum takes the place of one optional cell.
+        let may_be_split = |sum: usize| {
+            let optional = Vec::from_iter((sum + 1..self.header.len()).filter(is_optional));
+            (1..=optional.len())
+                .take_while(|commas| {
+                    unquoted(sum + commas).is_some_and(|it| may_continue_a_sum(&it))
+                })
+                .any(|commas| parse(self.cells(|at| shifted(at, sum, &optional[..commas]))).is_ok())
         };
         for &Column { name, at: sum, .. } in self.columns.iter().rev().filter(is_sum) {
             if self.records.delimiter == b','
-                && let Some(left_out) = (sum + 1..self.header.len()).find(is_optional)
                 && let (Some(start), Some(end)) = (unquoted(sum), unquoted(sum + 1))
-                && may_continue_a_sum(&end)
-                && parse(self.cells(|at| shifted(at, sum, left_out))).is_ok()
+                && may_be_split(sum)
             {
                 return Err(self.bad(format!(
                     "{name} {}: with the next cell it reads as one number, {start},{end}. Write \

@@ -30,6 +30,7 @@ fn a_row_that_could_be_read_in_two_ways_is_refused() {
     for (text, line, cause) in [
         ("id,credit,amount,reference\n@,34,2,500\n", 2, "one number, 2,500"),
         ("id,credit,amount,reference\n@,34,25,5\n", 2, "one number, 25,5"),
+        ("id,amount,credit,reference,note\n@,2,500,000,34\n", 2, "one number, 2,500"),
         ("id,credit,amount,reference\n@,34,1250,125\n", 2, "one number, 1250,125"),
         ("id,credit,amount,reference\n@,34,25,50,\n", 2, "one number, 25,50"),
         ("id,credit,amount,reference\n\n@,34,1,250.00\n", 3, "one number, 1,250.00"),

@@ -1,0 +1,21 @@
+# clients-512: `batch` paid 2 to account 500 for a row that meant 2,500,000 to account 34
+
+**Status:** Fixed.
+
+**Found by:** A model acting as a tester. `45a28ac3` has it too.
+
+## How it showed
+Under `id,debit,amount,credit,reference,note`, the row `ID,12,2,500,000,34` was paid, with exit status 0.
+
+## Cause
+The check for a split amount tried only one comma. That reading has the invalid credit `000`, so the row passed.
+
+## Fix
+It tries as many commas as there are optional columns after the amount.
+It still takes only digits for an amount's end, so `25,50 EUR` under `amount,reference` is 25 with the reference `50 EUR`.
+
+## Tests
+That row is among the bad files in `clients/rust/tests/client/csv.rs`. It was not run without the fix. The tester's script showed that failure, on real processes.
+
+## Cost
+A few more rows that have two readings need quotes.
