@@ -569,6 +569,8 @@ fn revocations_at_different_nodes_that_would_stop_the_ledger_between_them_need_f
     let dir = TestDir::with_lab();
     let cluster = dir.cluster();
     let serial = |name| Certificate::load(&cluster.node(name).unwrap().cert).unwrap().serial;
+    let all = json!({ "revoke": (["a1", "a2", "b1", "b2"].map(serial)) });
+    assert_eq!(https(&cluster, Caller::Operator, "a3", "POST /v1/policy", &all).unwrap().0, 409);
     let mut requests = [("a3", ["b1", "b2"]), ("b3", ["a1", "a2"])].map(|(node, names)| {
         let body = json!({ "revoke": names.map(serial) }).to_string();
         let head = format!("host: {node}\r\ncontent-length: {}", body.len() + 1);
@@ -577,10 +579,11 @@ fn revocations_at_different_nodes_that_would_stop_the_ledger_between_them_need_f
         stream
     });
     requests.iter_mut().for_each(|it| it.write_all(b" ").unwrap());
-    let are_taken = requests.map(|mut it| {
+    let statuses = requests.map(|mut it| {
         let mut status = [0; 12];
         it.read_exact(&mut status).unwrap();
-        &status == b"HTTP/1.1 200"
+        String::from_utf8_lossy(&status[9..]).parse::<u16>().unwrap()
     });
-    assert_ne!(are_taken, [true; 2], "every data voter has been shut out");
+    assert!(statuses.iter().all(|it| matches!(it, 200 | 409 | 503)), "{statuses:?}");
+    assert_ne!(statuses, [200, 200], "every data voter has been shut out");
 }
