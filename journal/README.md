@@ -459,6 +459,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-174](bugs/clients-174-prepaid-lookups-outlast-a-raised-limit.md) | A stopped batch's lookups blocked reads after the limit was raised, and starved the file's next part | Partly fixed |
 | [clients-460](bugs/clients-460-an-amount-with-one-decimal.md) | `meridian batch` paid 25 for the amount `25,5` | Fixed |
 | [clients-471](bugs/clients-471-a-lost-hold-and-a-lost-penny.md) | After a restore, `batch` paid a row in full whose rest it had called unpaid | Fixed |
+| [clients-511](bugs/clients-511-a-paid-hold-was-called-unpaid.md) | After a restore, `batch` called a row unpaid that it had reported as paid | Fixed |
+| [clients-512](bugs/clients-512-an-amount-with-two-commas.md) | `batch` paid 2 to account 500 for a row that meant 2,500,000 to account 34 | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -831,6 +833,9 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-468](bugs/security-468-advisories-are-not-checked.md) | `cargo deny check advisories` has never given a result | Open |
 | [security-469](bugs/security-469-the-audit-log-can-miss-a-change-of-machines.md) | The audit log can miss who changed a machine or began a verification | Open |
 | [security-470](bugs/security-470-an-approval-from-before-the-upgrade.md) | An approval from before the upgrade did not bind the account's owner | Fixed |
+| [security-510](bugs/security-510-an-interrupted-addition-leaves-a-key-beyond-revocation.md) | After an interrupted `machines add`, another host's revocation missed the machine's key | Fixed |
+| [security-513](bugs/security-513-a-recovery-admits-an-abandoned-restores-keys.md) | A recovery makes the nodes' keys of an abandoned restore valid again | Open |
+| [security-514](bugs/security-514-a-replacement-ends-the-early-expiry.md) | Once site B's last node has been replaced, the other certificates expire together, and first | Open |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
