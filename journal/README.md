@@ -368,6 +368,7 @@ These patches are not part of the product.
 - [Withholding the requests that their senders say were declined](experiments/withholding/README.md)
 - [Scripts that pay as the owner](experiments/scripts-pay-as-the-owner/README.md)
 - [Refusing an unknown owner in the API](experiments/unknown-owners/refuse-in-the-api.patch)
+- [Waiting for the audit entry before a copy](experiments/audit-before-copy/wait-for-the-note.patch)
 
 ## Bugs
 

@@ -126,9 +126,7 @@ fn a_loss_is_announced_although_the_node_that_showed_it_was_emptied() {
     });
 
     lab(&dir, &["kill all"]);
-    let report = dir.succeed(
-        "recover --yes --accept-loss any --keep-unanswered --timeout 60 --cluster lab.json",
-    );
+    let report = dir.succeed("recover --yes --accept-loss any --timeout 60 --cluster lab.json");
     assert!(report["verdict"].as_str().unwrap().contains("of any age may be LOST"), "{report}");
     rejoin(&dir, &[]);
     assert!(!says("LOST"));

@@ -90,11 +90,11 @@ impl Shared {
         kind: &str,
         key: u64,
         what: &str,
-    ) -> Result<ledger::AdminOpId, Problem> {
+    ) -> Result<(), Problem> {
         let stamp = session.stamp();
         let hour = stamp.at_ms / 3_600_000;
         let note = config::note(kind, format!("{} {hour} {key}", stamp.by), stamp, what.into());
-        let (id, mut noted) = (note.id, self.noted.lock().await);
+        let mut noted = self.noted.lock().await;
         if noted.0 != hour {
             *noted = (hour, BTreeSet::new());
         }
@@ -106,16 +106,7 @@ impl Shared {
             self.policy.add_note(note);
             recorder::save(self.policy.clone(), &self.notes).await;
         }
-        Ok(id)
-    }
-
-    /// Waits until the audit log has the note. Until then it would be lost with this node's disk. The note
-    /// goes on waiting after an error, so a repeat of the request succeeds however slow the ledger is.
-    async fn audited(&self, note: ledger::AdminOpId) -> Result<(), Problem> {
-        const PATIENCE: std::time::Duration = std::time::Duration::from_millis(500);
-        let why = "the audit log has yet to record this act; try again, or see `meridian status`";
-        let recorded = tokio::time::timeout(PATIENCE, self.policy.recorded(note)).await;
-        recorded.map_err(|_| Problem::new(Class::Retry, "not_audited", why))
+        Ok(())
     }
 }
 
