@@ -66,7 +66,7 @@ impl Ports {
 
     /// Reserves the block until the relay listens in it, by binding an abstract Unix socket. The
     /// kernel releases that when this process ends.
-    fn claim(self) -> bool {
+    pub fn claim(self) -> bool {
         let name = unix::SocketAddr::from_abstract_name(format!("meridian-lab-{}", self.0));
         name.and_then(|name| UnixDatagram::bind_addr(&name)).map(mem::forget).is_ok()
     }
