@@ -288,6 +288,7 @@ These ten decisions explain the system, and are best read in this order.
 - [170 What the fixes to wrong answers cost, and drills at full size](reports/170-cost-of-the-fixes-to-wrong-answers.md)
 - [311 Separate machines](reports/311-separate-machines.md)
 - [319 Speed and drills at full size, run by run](reports/319-speed-and-drills-at-full-size.md)
+- [425 What the fixes of rules 5 cost, and a trace of memory](reports/425-what-the-fixes-of-rules-5-cost.md)
 
 ### Independent audits
 
@@ -514,6 +515,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [ledger-446](bugs/ledger-446-the-witness-clock-stops-holds.md) | A wrong clock at the witness stops holds once a lone site restarts | Open |
 | [ledger-447](bugs/ledger-447-a-small-correction-lets-deadlines-pass.md) | After a correction of under a second, late payments settled | Fixed |
 | [ledger-448](bugs/ledger-448-a-slow-site-is-believed-against-the-witness.md) | A site that started slow was believed against one right clock and the witness | Fixed |
+| [ledger-523](bugs/ledger-523-one-heard-clock-hides-a-slow-site.md) | A gateway that hears one clock of a slow site lets late payments settle | Open |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -683,6 +685,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-484](bugs/operations-484-failing-scans-were-not-named.md) | The status did not name a disk on which only scans fail | Fixed |
 | [operations-487](bugs/operations-487-two-findings-raised-no-alert.md) | A failed check during a cut, and a stored loss, raised no alert | Fixed |
 | [operations-520](bugs/operations-520-a-test-froze-the-witness-for-too-long.md) | A test of the log froze the witness for too long | Fixed |
+| [operations-521](bugs/operations-521-a-restored-lab-lost-its-ports.md) | A lab lost its ports during a restore | Partly fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -699,6 +702,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-403](bugs/promises-403-an-intact-witness-had-missed-a-leader.md) | A recovery beside a witness that had merely been down paid a declined transfer | Fixed |
 | [promises-404](bugs/promises-404-a-recovery-makes-a-refused-opening.md) | A recovery made an opening that had been refused, and a payment reached another member | Fixed |
 | [promises-486](bugs/promises-486-tests-had-become-weaker.md) | Tests and promises had become weaker after failing runs | Fixed |
+| [promises-522](bugs/promises-522-a-doubtful-opening-takes-anothers-number.md) | An opening in doubt takes another member's number | Open |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
@@ -821,7 +825,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-285](bugs/security-285-a-silent-grpc-call-over-http1.md) | A gRPC call over HTTP/1.1 could wait for its body for ever | Fixed |
 | [security-286](bugs/security-286-a-long-list-of-limits-stops-the-ledger.md) | A long list of rate limits stopped the ledger, and kept its author from being revoked | Fixed |
 | [security-400](bugs/security-400-a-restore-takes-an-older-backup.md) | A restore took an older backup, because the newest had been deleted | Fixed |
-| [security-401](bugs/security-401-a-copy-stays-out-of-the-audit-log.md) | An operator could copy the ledger, and keep that out of the audit log | Fixed |
+| [security-401](bugs/security-401-a-copy-stays-out-of-the-audit-log.md) | An operator could copy the ledger, and keep that out of the audit log | Open |
 | [security-402](bugs/security-402-earlier-rules-end-the-two-person-rule.md) | A restore that took the rules back turned the two-person rule off | Fixed |
 | [security-420](bugs/security-420-unwritten-statements-counted-as-saved.md) | The witness counted its statements as saved although the write had failed | Fixed |
 | [security-461](bugs/security-461-four-members-fill-the-memory-pool.md) | Four members could make a node refuse every other for lack of memory | Fixed |
@@ -837,6 +841,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-510](bugs/security-510-an-interrupted-addition-leaves-a-key-beyond-revocation.md) | After an interrupted `machines add`, another host's revocation missed the machine's key | Fixed |
 | [security-513](bugs/security-513-a-recovery-admits-an-abandoned-restores-keys.md) | A recovery makes the nodes' keys of an abandoned restore valid again | Open |
 | [security-514](bugs/security-514-a-replacement-ends-the-early-expiry.md) | Once site B's last node has been replaced, the other certificates expire together, and first | Open |
+| [security-524](bugs/security-524-a-recovery-forgets-the-last-backup.md) | After a recovery, a host forgets its last backup | Open |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
