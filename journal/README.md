@@ -370,6 +370,7 @@ These patches are not part of the product.
 - [Scripts that pay as the owner](experiments/scripts-pay-as-the-owner/README.md)
 - [Refusing an unknown owner in the API](experiments/unknown-owners/refuse-in-the-api.patch)
 - [Waiting for the audit entry before a copy](experiments/audit-before-copy/wait-for-the-note.patch)
+- [Changing a backup's files relative to their directory](experiments/backup-openat/relative-to-the-directory.patch)
 
 ## Bugs
 

@@ -20,5 +20,8 @@ Every file in `partial/` is opened without following a link, and so is `partial/
 Three more system calls for each file that is opened; not measured. Hard links are left to the kernel's `fs.protected_hardlinks`.
 
 ## Review
-By reading, every write in `partial/` goes through the new check. A directory that was swapped at the right moment could still get an empty file created elsewhere, or a file named like `0.draft` renamed or deleted.
-Each of those changes is now made relative to the open directory. `no_file_is_made_elsewhere_while_the_subdirectory_is_swapped_for_a_link` failed before.
+By reading, every write in `partial/` goes through the new check. A directory that is swapped at the right moment can still get an empty file created elsewhere, or a file named like `0.draft` renamed or deleted. Nothing is written into it.
+
+## An attempt at the rest
+[A patch](../experiments/backup-openat/relative-to-the-directory.patch) works relative to the open directory, and has a test that fails without it. The faulty disk does not see its `openat`,
+so `test_a_backup_that_is_run_again_after_a_failed_fsync_is_whole_on_the_disk` could no longer inject its error. The patch waits until the faulty disk can follow it.
