@@ -687,6 +687,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-487](bugs/operations-487-two-findings-raised-no-alert.md) | A failed check during a cut, and a stored loss, raised no alert | Fixed |
 | [operations-520](bugs/operations-520-a-test-froze-the-witness-for-too-long.md) | A test of the log froze the witness for too long | Fixed |
 | [operations-521](bugs/operations-521-a-restored-lab-lost-its-ports.md) | A lab lost its ports during a restore | Partly fixed |
+| [operations-525](bugs/operations-525-tests-assumed-who-wins-a-cut.md) | Tests of recovery assumed that site A wins a cut | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
