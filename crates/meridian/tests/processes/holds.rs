@@ -378,9 +378,18 @@ fn nothing_is_used_up_before_the_switch_and_an_earlier_releases_transfer_is_retu
     }
     dir.succeed("upgrade --cluster lab.json");
     for (request, body) in &requests {
-        let (status, answer) = dir.ask(Caller::Operator, request, body.clone());
+        let text = if body.is_null() { String::new() } else { body.to_string() };
+        let (mut may_have_run, mut answer) = (false, Value::Null);
+        until(|| {
+            let (status, reply) =
+                https_once(&dir.cluster(), Caller::Operator, "b1", request, &text).unwrap();
+            answer = serde_json::from_str(&reply).unwrap();
+            may_have_run |= answer["reason"] == "outcome_unknown";
+            assert!(status == 200 || status == 503, "{request}: {answer}");
+            status == 200
+        });
         assert!(
-            status == 200 && answer["reason"].is_null() && answer["replayed"] != true,
+            answer["reason"].is_null() && (answer["replayed"] != true || may_have_run),
             "{request}: {answer}"
         );
     }

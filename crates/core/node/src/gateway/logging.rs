@@ -7,7 +7,7 @@
 use std::mem;
 
 use ledger::{CallRef, Command};
-use service::{Finality, Reply, RetryReason};
+use service::{Finality, MemberReply, Reply, RetryReason};
 
 use super::rationing::{Probe, Ration, Verdict};
 use crate::message::Response;
@@ -116,7 +116,10 @@ impl Logging {
         if let Reply::Batch(replies) = reply {
             return Reply::Batch(replies.into_iter().map(|it| self.qualify(it)).collect());
         }
+        // One copy finds the account as another has made it, whose answer may have been lost.
+        let was_so_already = matches!(&reply, Reply::Member(it) if matches!(**it, MemberReply::Changed { replayed: true, .. }));
         match reply.finality() {
+            _ if was_so_already && self.has_copies => Reply::Retry(RetryReason::OutcomeUnknown),
             Finality::NotTaken if self.has_logged => Reply::Retry(RetryReason::OutcomeUnknown),
             Finality::MayChange if is_in_doubt => Reply::Retry(RetryReason::OutcomeUnknown),
             _ => reply,

@@ -545,10 +545,14 @@ fn full_disks_ration_the_operators_acts_and_keep_room_for_a_block() {
 fn a_refusal_that_is_not_stored_is_final_only_without_a_copy_in_the_log() {
     let over_quota = Reply::from(MemberReply::Refused(OwnRefusal::OverQuota));
     let taken = Reply::from(MemberReply::Refused(OwnRefusal::AccountTaken));
+    let done = |replayed| Reply::from(MemberReply::Changed { replayed, block_revision: None });
     for (copies, result, expected) in [
         (1, OwnChange::OverQuota, over_quota),
         (2, OwnChange::OverQuota, Reply::Retry(RetryReason::OutcomeUnknown)),
         (2, OwnChange::NotYours, taken),
+        (1, OwnChange::AlreadyMade, done(true)),
+        (2, OwnChange::AlreadyMade, Reply::Retry(RetryReason::OutcomeUnknown)),
+        (2, OwnChange::Made, done(false)),
     ] {
         let mut fixture = Fixture::usual();
         let (caller, call) = own_call(MemberCall::Open(1.try_into().unwrap()));
