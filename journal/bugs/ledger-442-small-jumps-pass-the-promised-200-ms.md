@@ -1,6 +1,6 @@
 # ledger-442: Small jumps of the clocks passed the promised 200 ms
 
-**Status:** Fixed.
+**Status:** Fixed, unless the witness's clock takes the same step or is not heard.
 
 **Found by:** A model acting as a tester, on real processes.
 
@@ -8,10 +8,13 @@
 
 **Cause.** A step of up to 2 s was believed at once, and the steady clock followed any wall clock.
 
-**Fix.** A wall clock counts only up to 200 ms beyond its steady clock. A step of a second forward, or of 1.1 s back, is a jump. The steady clock does not follow a clock that is over 2 s away.
+**Fix.** A step of over 200 ms is a jump, and does not count. The steady clock does not follow it if it is over 2 s, or if the witness or two peers have not taken it.
+If the witness has had the new time all along, a small step counts at once.
 
-**Test.** `small_jumps_of_every_clock_neither_take_the_time_along_nor_add_up` and `clocks_that_have_jumped_far_do_not_drag_the_time_along_however_long_they_stay`.
+**Test.** `small_jumps_of_every_clock_neither_take_the_time_along_nor_add_up`, `clocks_that_have_jumped_far_do_not_drag_the_time_along_however_long_they_stay`,
+`a_small_jump_of_both_sites_clocks_is_not_followed_against_the_witness` and `a_small_correction_of_both_sites_clocks_counts_at_once_if_the_witness_agrees`.
 
-**What remains.** A step of under 2 s that nobody takes back is still followed, at 1 ms a second. A steady clock that followed nothing would drift away.
+**What remains, and why.** A step of under 2 s that every clock takes is followed at 1 ms a second. Clocks that started 0.9 s behind and were set right give the same readings for ever as right ones that were set 0.9 s ahead.
+Right clocks must give a right time, so no rule serves both. `a_small_jump_that_every_clock_takes_never_moves_the_time` is expected to fail.
 
-**Cost.** After a rightful step forward of all clocks, times are up to 0.8 s early for some minutes. If it was 1 to 2 s, holds wait for up to 17 minutes, or until two nodes are restarted.
+**Cost.** After a rightful step forward of all clocks, times are early by that much, less 1 ms each second. If it was 1.1 to 2 s, holds wait for up to 15 minutes, or until two nodes are restarted.

@@ -8,12 +8,10 @@
 
 **Cause.** The time comes from the clocks that the leaders hear, and the doubt from those that the gateway hears. A gateway that heard only its own site, or nobody, had no doubt.
 
-**Fix.** A gateway needs the same clocks as a leader, and otherwise holds back every step that depends on the time. It looks again as soon as it wakes from a pause. A doubt also covers the next 3 s,
-in which a deadline can pass on the way to the log.
+**A fix that was replaced.** A gateway needed a clock of each site, and its doubt covered the next 3 s. A step that was held up for longer still settled late, and nodes refused steps although every clock was right.
 
-**Test.** `gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass`.
+**Fix.** The leader drops such a step as it makes the entry ([550](../decisions/550-the-leader-judges-the-doubt.md)).
 
-**What remains.** While slow clocks are in dispute, a step that a pause or a slow link holds up for over 3 s after its gateway has passed it can still settle late by the true time. Its settlement time is before its deadline.
-A leader could drop it, but would have to pick it out of a batch of other calls' chains.
+**Test.** `gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass`, `payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks` and `a_step_in_doubt_takes_the_rest_of_its_chain_along_and_nothing_else`.
 
-**Cost.** A node that has just started or woken, or is cut off from a site that serves, answers such steps with `clocks_in_doubt`, even if every clock is right. Clients then go to another.
+**Cost.** During an upgrade, a new gateway that hears too few clocks relies on a leader that may not have the check yet.

@@ -1,6 +1,6 @@
 # ledger-446: A wrong clock at the witness stops holds once a lone site restarts
 
-**Status:** Open. It is the price of ledger-192's fix.
+**Status:** Fixed. The fix of ledger-192 caused it.
 
 **Found by:** A model acting as a tester, which attacked [decision 411](../decisions/411-the-witness-breaks-ties-between-clocks.md) on real processes.
 
@@ -10,9 +10,10 @@
 
 **A fix that was undone.** We ignored a witness that was behind the ledger's time. A leap second at the witness then let a fast site take the time a day ahead for good, which is worse than the wait.
 
-**Why it is open.** The readings are those of a site that started wrong, where serving gives wrong final answers. The wait ends as soon as the witness's clock is corrected.
-Storing the confirmation would not help, since the clock may have changed while the node was down. The nodes could ask the witness in `normal` too, so that an alert named its clock in time. That was not built.
+**Fix.** The nodes always ask the witness, so the status and `MeridianClockSkew` name its clock. The witness carries the last confirmed time on with its monotonic clock, and confirms a restarted site that agrees with it.
+It forgets that time when any clock contradicts it. If the witness restarts too, the site waits for the other one anyway.
 
-**Test.** `a_leap_second_at_the_witness_does_not_let_a_fast_site_take_the_time_along` guards against that fix. `a_fast_witness_delays_no_site_that_starts_alone` is expected to fail.
+**Test.** `a_wrong_witness_delays_no_site_that_starts_alone`, which was expected to fail, and `wrong_clock_at_the_witness_is_reported_and_stops_no_hold_after_a_restart`.
+`a_leap_second_at_the_witness_does_not_let_a_fast_site_take_the_time_along` and `the_witness_confirms_no_time_that_the_other_site_has_since_contradicted` guard against wrong fixes.
 
-**Cost.** None.
+**Cost.** Each data node asks the witness 2.5 times a second.

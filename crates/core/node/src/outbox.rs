@@ -63,7 +63,7 @@ pub(crate) struct Outbox {
     pub is_apart: bool,
     /// Whether the gateway must log nothing that would be kept for ever: see `reserve`.
     pub is_out_of_space: bool,
-    /// While there is one, the gateway must log no step that it concerns.
+    /// The gateway refuses the steps that this concerns, since their leaders would probably drop them.
     pub doubt: Option<Doubt>,
     /// The messages that this node has sent to itself.
     pub local: VecDeque<Message>,

@@ -132,7 +132,10 @@ pub(crate) fn status(
         disk_sync_us: node.disk_sync.map(|time| time.as_micros() as u64),
         disk_space: None,
         history: None,
-        clock_offset_ms: clocks.offset_ms(node.node, now),
+        clock_offset_ms: match topology.location(node.node) {
+            Location::Site(_) => clocks.offset_ms(node.node, now),
+            Location::Witness => clocks.witness_offset_ms(now),
+        },
     });
     let partitions = overview.groups.iter().map(|group| PartitionStatus {
         id: group.group.0,

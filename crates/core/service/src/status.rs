@@ -139,7 +139,7 @@ pub struct NodeStatus {
     /// How long the node's recent log syncs took, while it is up.
     pub disk_sync_us: Option<u64>,
     /// How far the node's wall clock is ahead of the time that the ledger goes by, while the
-    /// reporting node hears it. The witness neither has such a figure nor reports any.
+    /// reporting node hears it. The witness reports no such figures.
     pub clock_offset_ms: Option<i64>,
     /// While the reporting node hears it. The witness neither has such a figure nor reports any.
     pub disk_space: Option<DiskSpace>,

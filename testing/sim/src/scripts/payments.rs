@@ -39,6 +39,9 @@ scripts![
     steps_that_depend_on_the_time_wait_while_every_clock_has_jumped: FirstRules,
     site_that_starts_alone_with_fast_clocks_expires_no_hold: FirstRules,
     gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass: FirstRules,
+    gateway_that_hears_one_of_the_slow_clocks_lets_no_deadline_pass: FirstRules,
+    payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks: FirstRules,
+    wrong_clock_at_the_witness_is_reported_and_stops_no_hold_after_a_restart: FirstRules,
     hold_outlasts_a_power_loss_and_a_site: FirstRules,
     old_transfer_is_returned_from_the_archive: FirstRules,
     plain_transfer_and_lookup_meet_the_id_of_a_hold: FirstRules,
@@ -348,6 +351,67 @@ fn gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass(world: &mut 
     let reply = world.clients.reply(call);
     check!(matches!(reply, Some(Reply::Retry(_))), "a payment after its deadline gets {reply:?}");
     site.iter().for_each(|node| world.set_wall_clock(node, 0, 100));
+}
+
+/// The ledger is idle for long enough that site B's time is not behind its own.
+fn restart_site_b_with_slow_clocks(world: &mut World) {
+    world.wait(6_500..=6_600);
+    world.kill(B);
+    (B & world.setup.nodes).iter().for_each(|node| world.set_wall_clock(node, -6_000, 100));
+    world.start(B);
+    world.wait(8_000..=8_100);
+    world.expect_reason(A1, "the clocks to agree");
+}
+
+/// To a3, b1's looks like one wrong clock.
+fn gateway_that_hears_one_of_the_slow_clocks_lets_no_deadline_pass(world: &mut World) {
+    switch_and_quiesce(world);
+    world.cut(A3, B - B1);
+    restart_site_b_with_slow_clocks(world);
+    let call = pay_at_within(world, A3, -500);
+    world.expect("the call is answered", |world| world.clients.reply(call).is_some());
+    let reply = world.clients.reply(call);
+    check!(matches!(reply, Some(Reply::Retry(_))), "a payment after its deadline gets {reply:?}");
+    (B & world.setup.nodes).iter().for_each(|node| world.set_wall_clock(node, 0, 100));
+}
+
+fn payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks(world: &mut World) {
+    switch_and_quiesce(world);
+    restart_site_b_with_slow_clocks(world);
+    let leader = world.leader(world.setup.placement.of_account(party(0)));
+    let gateway = if leader == Some(A1.id()) { A2 } else { A1 };
+    let deadline = Deadline::at(WallClock::synchronized(0).shows(world.now + ms(3_500)));
+    let step = first_step(world, 0, &[(1, 1)], deadline.expect("a valid deadline"), 0);
+    let commands = |packet: &Envelope| matches!(packet.message, Message::Commands(..));
+    world.hold(commands);
+    send(world, gateway, PaymentCall::Begin(step));
+    world.wait(4_000..=4_100);
+    let delayed = world.release(commands);
+    world.require("the payment was on its way", delayed > 0);
+    world.wait_about_a_second();
+    let steps = world.steps(step.payment.id).1;
+    check!(steps.iter().all(|it| it.outcome != Settled), "it has settled after its deadline");
+    (B & world.setup.nodes).iter().for_each(|node| world.set_wall_clock(node, 0, 100));
+}
+
+fn wrong_clock_at_the_witness_is_reported_and_stops_no_hold_after_a_restart(world: &mut World) {
+    super::degraded::lose_site_b(world);
+    switch(world);
+    world.stop_load();
+    for lead_ms in [3_600_000, -60_000] {
+        world.set_wall_clock(W.id(), lead_ms, 100);
+        world.wait(1_500..=1_600);
+        let status = world.node(A1.id()).expect("it is running").status();
+        let offset =
+            status.nodes.iter().find(|it| it.site == "witness").and_then(|it| it.clock_offset_ms);
+        check!(offset.is_some_and(|it| it.abs_diff(lead_ms) < 1_000), "its offset is {offset:?}");
+        world.restart(A & world.setup.nodes);
+        world.pay_until_settled(A1);
+        let id = begin(world, 0, &[(1, 10)], 60);
+        let call = follow(world, A1, id, POST);
+        expect_outcome(world, call, Settled);
+    }
+    world.set_wall_clock(W.id(), 0, 100);
 }
 
 fn many_holds_expire_at_once_in_an_idle_cluster(world: &mut World) {

@@ -7,11 +7,15 @@
 //! The witness's clock is a third opinion. It can put a time in doubt that no other location has confirmed,
 //! and it can help to outvote a single clock. It never makes a time later than the data nodes' median.
 
-use ledger::{PaymentStep, StepAction, Timestamp};
+use ledger::{PaymentStep, StepAction, StepRequest, Timestamp};
 use service::NodeStatus;
 
-/// Clocks that are closer than this agree.
+use super::{LEAD_MAX_MS, later};
+
+/// Clocks that are closer than this agree. What difference is left between the sites is in doubt too.
 pub(super) const TOLERANCE_MS: u64 = NodeStatus::CLOCK_OFFSET_MAX_MS;
+/// A doubt of up to this stops no hold, and is not reported. A leap second causes one.
+const SLIGHT_DOUBT_MAX_MS: u64 = 1_100;
 
 /// What a clock shows now.
 #[derive(Clone, Copy)]
@@ -27,6 +31,23 @@ pub(super) struct Heard {
 impl Heard {
     fn may_reach(&self, time: Timestamp) -> bool {
         time.0.saturating_sub(self.time.0) < TOLERANCE_MS + self.slack_ms.unwrap_or(0)
+    }
+
+    fn latest(&self) -> Timestamp {
+        later(self.time, self.slack_ms.unwrap_or(0))
+    }
+
+    fn nearest_to(&self, time: Timestamp) -> Timestamp {
+        time.clamp(self.time, self.latest())
+    }
+
+    fn distance_ms(&self, time: Timestamp) -> u64 {
+        self.nearest_to(time).0.abs_diff(time.0)
+    }
+
+    /// Whether it is close enough that the time can be used once this clock is gone.
+    pub fn confirms(&self, time: Timestamp) -> bool {
+        self.distance_ms(time) <= LEAD_MAX_MS
     }
 
     pub fn agrees_with(&self, time: Timestamp) -> bool {
@@ -64,25 +85,24 @@ impl Estimate {
         let outvotes_one_clock =
             agreeing.any(|it| it.is_confirmed) && witness.is_some_and(|it| it.agrees_with(median));
         let mut estimate = Self { earliest: median, latest: median, is_confirmed };
-        if let Some(witness) = witness.filter(|it| !it.agrees_with(median))
+        if let Some(witness) = witness
             && (!is_confirmed || estimate.is_behind(ledger_time) && witness.may_reach(ledger_time))
         {
-            estimate = estimate.with(witness.time);
+            estimate = estimate.with(opinion([witness].iter(), median)?);
         }
         // Of only two clocks, nothing shows which is wrong.
-        if let [_, later] = clocks[..]
-            && !later.agrees_with(median)
-        {
+        if let [_, later] = clocks[..] {
             estimate = estimate.with(later.time);
         }
         for is_own in [true, false] {
             let site = clocks.iter().filter(|it| it.is_in_own_site == is_own);
-            if site.clone().all(|it| !it.agrees_with(median))
-                && let Some((dissent, count)) = middle(site)
-                // One fast clock must delay nothing.
-                && (dissent < median && !outvotes_one_clock || count >= 2)
-            {
-                estimate = estimate.with(dissent);
+            let Some(time) = opinion(site.clone(), median) else { continue };
+            let has_support = witness.map_or(!is_confirmed, |it| {
+                it.agrees_with(time) && it.distance_ms(time) < it.distance_ms(median)
+            });
+            // One fast clock must delay nothing.
+            if site.count() >= 2 || has_support || time < median && !outvotes_one_clock {
+                estimate = estimate.with(time);
             }
         }
         Some(estimate)
@@ -101,8 +121,25 @@ impl Estimate {
     }
 
     pub fn is_disputed(self) -> bool {
-        self.width_ms() >= TOLERANCE_MS
+        self.width_ms() > SLIGHT_DOUBT_MAX_MS
     }
+
+    /// It is 0 if the two overlap.
+    pub fn distance_ms(self, other: Self) -> u64 {
+        self.earliest.max(other.earliest).0.saturating_sub(self.latest.min(other.latest).0)
+    }
+}
+
+/// The time by one location's clocks. If any agrees with the median, it is as near to that as they allow, so
+/// that one wrong clock among them changes nothing.
+fn opinion<'a>(
+    sorted: impl Iterator<Item = &'a Heard> + Clone,
+    median: Timestamp,
+) -> Option<Timestamp> {
+    if !sorted.clone().any(|it| it.agrees_with(median)) {
+        return Some(middle(sorted)?.0);
+    }
+    Some(median.clamp(sorted.clone().next()?.time, sorted.map(Heard::latest).max()?))
 }
 
 /// The earlier of the middle times, and how many there are.
@@ -122,25 +159,23 @@ pub(crate) struct Doubt {
 pub(super) enum Cause {
     SitesDisagree,
     ClocksJumped,
-    SmallStep,
     LedgerIsAhead,
 }
 
 impl Doubt {
-    /// What a node must assume if it does not hear the clocks that a leader goes by.
-    pub(super) const TOTAL: Self = Self {
-        span: Estimate { earliest: Timestamp(0), latest: Timestamp(u64::MAX), is_confirmed: false },
-        cause: Cause::SitesDisagree,
-    };
-
     /// Whether the step's outcome depends on which time is right. A post or a void comes with the time at
     /// which its hold expires.
     pub fn concerns(self, step: &PaymentStep, expires: Option<Timestamp>) -> bool {
         let is_in_span = |time| self.span.earliest < time && time <= self.span.latest;
         // A hold that began at too early a time would expire as soon as the clocks were set right.
         matches!(step.action, StepAction::Hold(..))
-            && matches!(self.cause, Cause::SitesDisagree | Cause::ClocksJumped)
+            && self.span.is_disputed()
+            && self.cause != Cause::LedgerIsAhead
             || step.deadline().or(expires).is_some_and(is_in_span)
+    }
+
+    pub fn concerns_request(self, StepRequest { step, basis, .. }: &StepRequest) -> bool {
+        self.concerns(step, basis.filter(|_| step.ends_a_hold()).and_then(|it| it.expires))
     }
 
     /// What the status says that such steps wait for.
@@ -150,7 +185,7 @@ impl Doubt {
             Cause::SitesDisagree => format!(
                 "the clocks to agree; they are {seconds} s apart, so holds, and steps whose time may have passed, get retry"
             ),
-            Cause::ClocksJumped | Cause::SmallStep => format!(
+            Cause::ClocksJumped => format!(
                 "the clocks to be set right; most have jumped by {seconds} s, so holds, and steps whose time may have passed, get retry. If they are right, restart two data nodes"
             ),
             Cause::LedgerIsAhead => format!(

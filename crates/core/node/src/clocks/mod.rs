@@ -10,6 +10,9 @@
 //!
 //! Invariant: the same holds for one site's clocks (`estimate`), and for any
 //! number of clocks that jump while their nodes run (`steady`).
+//!
+//! Invariant: a leader logs no step whose outcome depends on the [`Doubt`] that it has as it chooses the
+//! entry's time. A gateway's doubt only spares the caller the wait.
 
 mod estimate;
 mod steady;
@@ -22,16 +25,14 @@ use service::NodeStatus;
 
 pub(crate) use self::estimate::Doubt;
 use self::estimate::{Cause, Estimate, Heard, TOLERANCE_MS};
-use self::steady::SteadyClock;
+use self::steady::{STEP_MAX_MS, SteadyClock};
 use crate::{ClockReport, Time};
 
 /// How far a leader's time may be ahead of the median. The other clocks are read late by the time
 /// that their messages take, so a leader whose own clock is right is a little ahead of them.
 const LEAD_MAX_MS: u64 = 200;
-/// A wall clock that falls further behind its steady clock has jumped. A leap second is no jump.
-const STEP_BACK_MAX_MS: u64 = 1_100;
-/// A step may wait this long at its gateway and its leader, and its deadline may pass meanwhile.
-const WAY_TO_THE_LOG_MS: u64 = 3_000;
+/// Synchronized clocks may be this far apart, which is no reason for doubt.
+const SKEW_MAX_MS: u64 = 50;
 /// A reading is forgotten after this long, so that the clocks of nodes that are down do not count.
 const READING_EXPIRES_AFTER: Time = Time::from_secs(1);
 /// A report whose round trip took longer may have waited in a socket, or behind a cut.
@@ -41,8 +42,9 @@ const SLOW_ROUND_TRIP_MAX: Time = Time::from_secs(15);
 /// The monotonic clock may have jumped if it gains more than this in one iteration. The wall clock cannot
 /// tell that from a pause, because a fault in the machine's counter moves both.
 const JUMP_MIN: Time = Time::from_millis(LEAD_MAX_MS);
-/// How often a node asks for the witness's clock, while it needs that.
+/// How often a node asks for the witness's clock, while it needs that and otherwise.
 const ASK_WITNESS_EVERY: Time = Time::from_millis(50);
+const CHECK_WITNESS_EVERY: Time = Time::from_millis(400);
 /// How long a node's clock must be far from the others before it warns.
 const WARN_AFTER: Time = Time::from_secs(5);
 /// How long a leader must be without a time before the status says so. A short gap follows any pause.
@@ -61,6 +63,10 @@ pub(crate) struct Clocks {
     /// The witness's last answer with its round trip, and when to ask again.
     witness: Option<(Reading, Time)>,
     ask_witness_at: Time,
+    witness_to_echo: Option<ToEcho>,
+    /// On the witness, the last confirmed clock that has asked. A site that restarts while it serves alone
+    /// has its clocks confirmed by this, whatever the witness's own wall clock shows.
+    remembered: Option<Reading>,
     /// See [`ClockReport::is_confirmed`].
     is_confirmed: bool,
     /// Whether there was no time at the last tick, for lack of the witness's clock.
@@ -73,8 +79,7 @@ pub(crate) struct Clocks {
     forgot_at: Option<Time>,
     /// When the monotonic clock last jumped, or this process woke from a pause.
     jumped_at: Time,
-    /// For each peer, the `incarnation` and `sent_at` of its latest report, and when that arrived.
-    to_echo: BTreeMap<NodeId, (u64, Time, Time)>,
+    to_echo: BTreeMap<NodeId, ToEcho>,
     /// The peers that have yet to be sent an echo that they could accept.
     awaiting_echo: BTreeSet<NodeId>,
     /// Since when this node has led without a second clock, and the peers that say the same.
@@ -83,6 +88,21 @@ pub(crate) struct Clocks {
     /// Since when this node's clock has been far from the median, and whether the log says so.
     far_since: Option<Time>,
     has_warned: bool,
+}
+
+/// The `incarnation` and `sent_at` of a peer's latest report, and when that arrived.
+#[derive(Clone, Copy)]
+struct ToEcho(u64, Time, Time);
+
+impl ToEcho {
+    fn of(report: ClockReport, now: Time) -> Self {
+        Self(report.incarnation, report.sent_at, now)
+    }
+
+    fn at(self, now: Time) -> (u64, Time) {
+        let Self(incarnation, sent_at, heard_at) = self;
+        (incarnation, sent_at.saturating_add(now.saturating_sub(heard_at)))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -99,15 +119,16 @@ impl Reading {
         Self { wall_clock, steady_clock, is_confirmed, heard_at }
     }
 
-    fn has_jumped(&self) -> bool {
-        self.wall_clock >= later(self.steady_clock, TOLERANCE_MS)
-            || self.steady_clock > later(self.wall_clock, STEP_BACK_MAX_MS)
+    fn jump_ms(&self) -> u64 {
+        self.wall_clock.0.abs_diff(self.steady_clock.0)
     }
 
-    /// A step forward that is too small to be a jump counts only as the steady clock follows it.
+    fn has_jumped(&self) -> bool {
+        self.jump_ms() > LEAD_MAX_MS
+    }
+
     fn believed(&self) -> Timestamp {
-        let most = later(self.steady_clock, LEAD_MAX_MS);
-        if self.has_jumped() { self.steady_clock } else { self.wall_clock.min(most) }
+        if self.has_jumped() { self.steady_clock } else { self.wall_clock }
     }
 
     fn advanced_to(&self, now: Time) -> Self {
@@ -120,6 +141,11 @@ impl Reading {
 
 fn later(time: Timestamp, ms: u64) -> Timestamp {
     Timestamp(time.0.saturating_add(ms))
+}
+
+/// Whether a clock at this distance from one of two times sides with it, if those are `apart_ms` apart.
+fn sides_with(distance_ms: u64, apart_ms: u64) -> bool {
+    distance_ms < TOLERANCE_MS.min(apart_ms / 2)
 }
 
 impl Clocks {
@@ -147,8 +173,9 @@ impl Clocks {
                 self.forget_peers(now);
             }
         }
+        let may_follow = !self.own.is_some_and(|(_, last)| self.contradict(last.advanced_to(now)));
         let steady = self.steady.get_or_insert_with(|| SteadyClock::new(wall_clock, now));
-        steady.advance(wall_clock, now);
+        steady.advance(wall_clock, now, may_follow);
         let mut reading = Reading {
             wall_clock,
             steady_clock: steady.time(),
@@ -156,8 +183,7 @@ impl Clocks {
             heard_at: now,
         };
         if reading.has_jumped()
-            && let Some(time) =
-                self.confirmation_of(wall_clock, now).or_else(|| self.witness_to(reading))
+            && let Some(time) = self.confirmation_of(reading).or_else(|| self.witness_to(reading))
         {
             self.steady.iter_mut().for_each(|steady| steady.set(time));
             (reading.steady_clock, reading.is_confirmed, self.is_confirmed) = (time, false, false);
@@ -179,31 +205,46 @@ impl Clocks {
         }
     }
 
+    /// Whether the clock has jumped, and the witness's or two peers' have stayed with the time before.
+    fn contradict(&self, own: Reading) -> bool {
+        let has_stayed = |it: &Reading| {
+            let time = it.advanced_to(own.heard_at).wall_clock;
+            sides_with(time.0.abs_diff(own.steady_clock.0), own.jump_ms())
+        };
+        own.has_jumped()
+            && (self.witness.is_some_and(|it| has_stayed(&it.0))
+                || self.readings.values().filter(|it| has_stayed(it)).count() >= 2)
+    }
+
     /// A jump was a correction if two peers' steady clocks agree with it. The witness stands in if only one
     /// peer is heard, and a clock that was never confirmed needs no second. Returns the time of such a clock.
-    fn confirmation_of(&self, wall_clock: Timestamp, now: Time) -> Option<Timestamp> {
+    fn confirmation_of(&self, jumped: Reading) -> Option<Timestamp> {
+        let Reading { wall_clock, heard_at: now, .. } = jumped;
         let witness = self.witness.iter().map(|it| &it.0).filter(|_| self.readings.len() == 1);
         let steady =
             self.readings.values().chain(witness).map(|it| it.advanced_to(now).steady_clock);
-        let agreeing = steady.filter(|it| it.0.abs_diff(wall_clock.0) < TOLERANCE_MS);
+        let agreeing =
+            steady.filter(|it| sides_with(it.0.abs_diff(wall_clock.0), jumped.jump_ms()));
         let one_is_enough =
             !self.is_confirmed && !self.needs_other_site && self.readings.len() == 1;
         agreeing.clone().min().filter(|_| one_is_enough || agreeing.count() >= 2)
     }
 
-    /// The witness is enough for that if nothing spoke for the time before the jump.
+    /// The witness is enough for that if nothing spoke for the time before the jump, or if the jump is so
+    /// small that it would be followed anyway.
     fn witness_to(&self, jumped: Reading) -> Option<Timestamp> {
         let time = self.witness?.0.advanced_to(jumped.heard_at).steady_clock;
         let was_unfounded =
             !jumped.is_confirmed || self.ledger_time >= later(jumped.steady_clock, TOLERANCE_MS);
-        (was_unfounded && time.0.abs_diff(jumped.wall_clock.0) < TOLERANCE_MS)
-            .then_some(jumped.wall_clock)
+        ((was_unfounded || jumped.jump_ms() <= STEP_MAX_MS)
+            && sides_with(time.0.abs_diff(jumped.wall_clock.0), jumped.jump_ms()))
+        .then_some(jumped.wall_clock)
     }
 
     /// Notes whether this node's clock is confirmed. Returns the question for the witness, if one is due.
     pub fn review(&mut self, now: Time) -> Option<ClockReport> {
-        let (me, own) = self.own?;
-        self.is_confirmed = self.confirms(me, own.advanced_to(now).believed(), now);
+        let (_, own) = self.own?;
+        self.is_confirmed = self.confirm_own(now);
         let estimate = Estimate::of(self.heard(Reading::believed, now), None, self.ledger_time);
         self.awaits_witness = estimate.is_some_and(|it| self.lacks_witness_for(it));
         let is_needed = estimate.is_some_and(|it| {
@@ -211,21 +252,24 @@ impl Clocks {
                 || it.is_disputed()
                 || it.is_behind(self.ledger_time)
         });
-        (is_needed && now >= self.ask_witness_at).then(|| {
+        let delay = if is_needed { Time::ZERO } else { CHECK_WITNESS_EVERY - ASK_WITNESS_EVERY };
+        (estimate.is_some() && now >= self.ask_witness_at + delay).then(|| {
             self.ask_witness_at = now + ASK_WITNESS_EVERY;
-            self.report_with(None, own.wall_clock, now)
+            self.report_with(self.witness_to_echo.map(|it| it.at(now)), own.wall_clock, now)
         })
     }
 
-    fn confirms(&self, me: NodeId, own: Timestamp, now: Time) -> bool {
+    fn confirm_own(&self, now: Time) -> bool {
+        let Some((me, own)) = self.own else { return false };
+        let own = own.advanced_to(now).believed();
         let peers =
             || self.all().filter(|it| it.0 != me).map(|it| self.hear(it, Reading::believed, now));
         let elsewhere = || peers().filter(|it| !it.is_in_own_site);
         let otherwise = self.is_confirmed
-            || peers().any(|it| it.is_confirmed && it.agrees_with(own))
+            || peers().any(|it| it.is_confirmed && it.confirms(own))
             || !self.needs_other_site
-                && self.hear_witness(now).is_some_and(|it| it.agrees_with(own));
-        elsewhere().any(|it| it.agrees_with(own)) || elsewhere().count() < 2 && otherwise
+                && self.hear_witness(now).is_some_and(|it| it.is_confirmed || it.confirms(own));
+        elsewhere().any(|it| it.confirms(own)) || elsewhere().count() < 2 && otherwise
     }
 
     /// Without this, a site that has started with fast clocks would log their time once it served alone.
@@ -237,15 +281,29 @@ impl Clocks {
     }
 
     /// The witness's answer to a question, unless it has not read its clock since a pause.
-    pub fn answer(&self, question: ClockReport, now: Time) -> Option<ClockReport> {
+    pub fn answer(&mut self, question: ClockReport, now: Time) -> Option<ClockReport> {
         let (_, own) = self.own.filter(|(_, it)| now <= it.heard_at + JUMP_MIN)?;
-        Some(self.report_with(Some((question.incarnation, question.sent_at)), own.wall_clock, now))
+        let asker = Reading::of(question, now);
+        let is_confirmed = self.remembered.is_some_and(|it| {
+            it.advanced_to(now).believed().0.abs_diff(asker.believed().0) <= LEAD_MAX_MS
+        });
+        if is_recent(question.echo, self.incarnation, now) {
+            // A clock that differs may be the right one, so it makes the witness forget.
+            let kept = self.remembered.filter(|_| is_confirmed);
+            self.remembered = if asker.is_confirmed { Some(asker) } else { kept };
+        }
+        let echo = ToEcho::of(question, now).at(now);
+        Some(ClockReport { is_confirmed, ..self.report_with(Some(echo), own.wall_clock, now) })
     }
 
     pub fn receive_answer(&mut self, answer: ClockReport, now: Time) {
         let time = round_trip(answer.echo, self.incarnation, now);
         if let Some(time) = time.filter(|&it| it <= SLOW_ROUND_TRIP_MAX) {
-            self.witness = Some((Reading::of(answer, now), time));
+            // A fast clock seems right if its question has been delayed.
+            let is_confirmed = answer.is_confirmed && time <= ROUND_TRIP_MAX;
+            self.witness = Some((Reading { is_confirmed, ..Reading::of(answer, now) }, time));
+            self.witness_to_echo = Some(ToEcho::of(answer, now));
+            self.is_confirmed = self.confirm_own(now);
         }
     }
 
@@ -277,8 +335,7 @@ impl Clocks {
     }
 
     fn echo(&self, peer: NodeId, now: Time) -> Option<(u64, Time)> {
-        let &(incarnation, sent_at, heard_at) = self.to_echo.get(&peer)?;
-        Some((incarnation, sent_at.saturating_add(now.saturating_sub(heard_at))))
+        Some(self.to_echo.get(&peer)?.at(now))
     }
 
     /// Takes a peer's reading only if its echo shows that it is recent.
@@ -286,7 +343,7 @@ impl Clocks {
         if !is_recent(self.echo(from, now), report.incarnation, report.sent_at) {
             self.awaiting_echo.insert(from);
         }
-        self.to_echo.insert(from, (report.incarnation, report.sent_at, now));
+        self.to_echo.insert(from, ToEcho::of(report, now));
         match report.lacks_time {
             true => self.lacking_peers.insert(from),
             false => self.lacking_peers.remove(&from),
@@ -365,28 +422,26 @@ impl Clocks {
         span.is_disputed().then_some(Doubt { span, cause })
     }
 
-    /// The doubt by which this node's gateway holds steps back. The leaders choose the time, and may be in
-    /// doubt of clocks that this node does not hear.
+    /// The same, or else a slight doubt that begins at the time for an entry.
     pub fn doubt_for_steps(&self, now: Time) -> Option<Doubt> {
-        if !self.are_enough() || !self.hears_each_site() {
-            return Some(Doubt::TOTAL);
-        }
-        let Some(Doubt { span, cause }) = self.doubt(now) else { return self.small_step(now) };
-        let margin = if cause == Cause::LedgerIsAhead { 0 } else { WAY_TO_THE_LOG_MS };
-        Some(Doubt { span: span.with(later(span.latest, margin)), cause })
+        self.doubt(now).or_else(|| {
+            let (earliest, (estimate, cause)) = (self.entry_time(now)?, self.estimate(now)?);
+            (estimate.latest > later(earliest, SKEW_MAX_MS))
+                .then_some(Doubt { span: Estimate { earliest, ..estimate }, cause })
+        })
     }
 
-    /// The part of a small step forward that the time has yet to follow. The step may have been right.
-    fn small_step(&self, now: Time) -> Option<Doubt> {
-        let (believed, _) = self.estimate(now)?;
-        let shown = Estimate::of(self.heard(|it| it.wall_clock, now), None, self.ledger_time)?;
-        (shown.earliest > later(believed.latest, LEAD_MAX_MS / 4))
-            .then(|| Doubt { span: believed.with(shown.earliest), cause: Cause::SmallStep })
-    }
-
-    /// How many milliseconds the node's wall clock is ahead of the time that the ledger goes by.
+    /// How many milliseconds the data node's wall clock is ahead of the time that the ledger goes by.
     pub fn offset_ms(&self, node: NodeId, now: Time) -> Option<i64> {
         let (_, reading, _) = self.all().find(|&(of, _, slack)| of == node && slack.is_none())?;
+        self.offset_of(reading, now)
+    }
+
+    pub fn witness_offset_ms(&self, now: Time) -> Option<i64> {
+        self.offset_of(self.witness.filter(|it| it.1 <= ROUND_TRIP_MAX)?.0, now)
+    }
+
+    fn offset_of(&self, reading: Reading, now: Time) -> Option<i64> {
         let time = self.estimate(now)?.0.earliest;
         let time =
             if self.ledger_time >= later(time, TOLERANCE_MS) { self.ledger_time } else { time };
@@ -442,7 +497,7 @@ impl Clocks {
             time: reading.advanced_to(now).wall_clock,
             slack_ms: Some(round_trip.as_millis() as u64),
             is_in_own_site: false,
-            is_confirmed: false,
+            is_confirmed: reading.is_confirmed,
         })
     }
 
@@ -454,9 +509,11 @@ impl Clocks {
         let believed = by(Reading::believed)?;
         // If no site contradicts the clocks that have jumped, they may have been set right.
         if self.all().filter(|(_, reading, _)| reading.has_jumped()).count() >= 2
-            && let Some(shown) = by(|it| it.wall_clock).filter(|it| !it.is_disputed())
+            && let Some(shown) = by(|it| it.wall_clock)
+            && !(shown.width_ms() > LEAD_MAX_MS
+                && sides_with(shown.distance_ms(believed), shown.width_ms()))
         {
-            return Some((believed.with(shown.earliest), Cause::ClocksJumped));
+            return Some((believed.with(shown.earliest).with(shown.latest), Cause::ClocksJumped));
         }
         Some((believed, Cause::SitesDisagree))
     }

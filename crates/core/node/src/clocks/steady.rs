@@ -2,7 +2,7 @@
 //!
 //! One bad time server can step every clock at once, and no comparison between them would show it. Each
 //! node therefore carries the time on from its start with its monotonic clock, and follows its wall clock
-//! only slowly.
+//! only slowly, and only while no other clocks speak against that.
 
 use ledger::Timestamp;
 
@@ -34,7 +34,7 @@ impl SteadyClock {
         self.unix_ns = ns(time);
     }
 
-    pub fn advance(&mut self, wall_clock: Timestamp, now: Time) {
+    pub fn advance(&mut self, wall_clock: Timestamp, now: Time, may_follow: bool) {
         let (last_wall_clock, then) = std::mem::replace(&mut self.last, (wall_clock, now));
         let (elapsed, gained) = (now.saturating_sub(then), ns(wall_clock) - ns(last_wall_clock));
         let mut elapsed_ns = elapsed.as_nanos() as i128;
@@ -43,7 +43,7 @@ impl SteadyClock {
             elapsed_ns = elapsed_ns.min(gained);
         }
         self.unix_ns += elapsed_ns;
-        if wall_clock.0.abs_diff(self.time().0) <= STEP_MAX_MS {
+        if may_follow && wall_clock.0.abs_diff(self.time().0) <= STEP_MAX_MS {
             self.unix_ns +=
                 (ns(wall_clock) - self.unix_ns).clamp(-elapsed_ns / SLEW, elapsed_ns / SLEW);
         }

@@ -137,6 +137,7 @@ struct Cluster {
     serves_alone: bool,
     /// How far the witness's clock is ahead, if it answers.
     witness_lead_ms: Option<i64>,
+    witness: Clocks,
 }
 
 impl Cluster {
@@ -149,6 +150,7 @@ impl Cluster {
             link: Time::ZERO,
             serves_alone: false,
             witness_lead_ms: Some(0),
+            witness: Clocks::new(1),
         };
         cluster.run();
         cluster
@@ -173,7 +175,9 @@ impl Cluster {
                 clocks.note_own(NodeId(me), wall_clock, now);
                 clocks.expire(now);
                 if let Some((question, lead)) = clocks.review(now).zip(self.witness_lead_ms) {
-                    let mut witness = Clocks::new(1);
+                    // Its clock seems to have had this error from the start.
+                    let witness = &mut self.witness;
+                    witness.steady = None;
                     witness.note_own(
                         NodeId(6),
                         Timestamp(right.0.saturating_add_signed(lead)),
@@ -440,7 +444,8 @@ fn a_leap_second_at_the_witness_does_not_let_a_fast_site_take_the_time_along() {
 
 #[test]
 fn a_small_step_of_every_clock_leaves_the_time_that_it_has_skipped_in_doubt() {
-    let mut cluster = Cluster::start([-900; 6]);
+    let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::start([-900; 6]) };
+    cluster.run();
     let doubt = |it: &Cluster| it.nodes[0].as_ref().unwrap().doubt_for_steps(it.now);
     assert_eq!(doubt(&cluster), None);
     cluster.leads_ms = [0; 6];
@@ -459,14 +464,91 @@ fn a_site_that_started_slow_is_not_believed_against_one_right_clock_and_the_witn
     cluster.expect(-5_000, None);
 }
 
+#[test]
+fn a_wrong_witness_delays_no_site_that_starts_alone() {
+    for lead in [DAY, -60_000] {
+        Cluster { witness_lead_ms: Some(lead), ..Cluster::start_alone(0) }.expect(0, None);
+    }
+}
+
+#[test]
+fn the_witness_confirms_no_time_that_the_other_site_has_since_contradicted() {
+    let mut cluster = Cluster::start([DAY; 6]);
+    cluster.leads_ms[..3].fill(0);
+    cluster.nodes[..3].fill_with(|| Some(Clocks::new(2)));
+    cluster.run();
+    cluster.nodes[..3].fill_with(|| None);
+    Cluster { serves_alone: true, ..cluster }.expect(0, Some(Cause::SitesDisagree));
+}
+
+#[test]
+fn a_larger_site_that_starts_under_a_second_ahead_does_not_take_the_time_along() {
+    let mut cluster = Cluster::start([0, 0, 0, 900, 900, 900]);
+    for stopped in [2, 1] {
+        cluster.nodes[stopped] = None;
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn a_site_that_starts_under_a_second_behind_leaves_the_time_since_in_doubt() {
+    let mut cluster = Cluster::start([0, 0, 0, -900, -900, -900]);
+    for running in [3, 2, 1] {
+        cluster.nodes[running..3].fill_with(|| None);
+        cluster.expect(-900, None);
+        for clocks in cluster.nodes.iter().flatten() {
+            let latest = clocks.doubt_for_steps(cluster.now).map(|it| it.span.latest);
+            assert_eq!(latest, Some(cluster.true_time()));
+        }
+    }
+}
+
+#[test]
+fn a_small_jump_of_one_sites_clocks_moves_no_time_however_long_it_stays() {
+    for lead in [-1_900, -1_000, -400, 400, 1_900] {
+        let mut cluster = Cluster::start([0; 6]);
+        (cluster.leads_ms, cluster.nodes[2]) = ([0, 0, 0, lead, lead, lead], None);
+        cluster.witness_lead_ms = None;
+        for _ in 0..200 {
+            cluster.expect(0, None);
+            let mut nodes = cluster.nodes.iter().flatten();
+            assert_eq!(nodes.find_map(|it| it.doubt_for_steps(cluster.now)), None);
+        }
+    }
+}
+
+#[test]
+fn a_small_jump_of_both_sites_clocks_is_not_followed_against_the_witness() {
+    let mut cluster = Cluster::start([0; 6]);
+    cluster.leads_ms = [900; 6];
+    (0..300).for_each(|_| cluster.expect(0, None));
+}
+
+#[test]
+fn a_small_correction_of_both_sites_clocks_counts_at_once_if_the_witness_agrees() {
+    let mut cluster = Cluster::start([-900; 6]);
+    cluster.leads_ms = [0; 6];
+    cluster.expect(0, None);
+}
+
+#[test]
+fn a_leap_second_on_every_clock_stops_no_hold_and_needs_no_operator() {
+    let mut cluster = Cluster::start([0; 6]);
+    (cluster.leads_ms, cluster.witness_lead_ms) = ([-1_000; 6], None);
+    (0..600).for_each(|_| cluster.expect(-1_000, None));
+    assert_eq!(cluster.nodes[0].as_ref().unwrap().doubt_for_steps(cluster.now), None);
+}
+
 mod known_issues {
     use super::*;
 
-    /// The nodes see the same if they have started with slow clocks, and must then wait.
+    /// The nodes see the same if every clock started behind and was set right, and must then follow.
     #[test]
-    #[should_panic(expected = "SitesDisagree")]
-    fn a_fast_witness_delays_no_site_that_starts_alone() {
-        Cluster { witness_lead_ms: Some(DAY), ..Cluster::start_alone(0) }.expect(0, None);
+    #[should_panic(expected = "the time is off by")]
+    fn a_small_jump_that_every_clock_takes_never_moves_the_time() {
+        let mut cluster = Cluster::start([0; 6]);
+        (cluster.leads_ms, cluster.witness_lead_ms) = ([900; 6], None);
+        (0..300).for_each(|_| cluster.expect(0, None));
     }
 
     /// The nodes see the same if only the witness's clock is wrong, and must then serve.

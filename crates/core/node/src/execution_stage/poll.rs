@@ -100,11 +100,6 @@ impl ExecutionStage {
         let serves_alone = self.replicator.grant_holder().map(Location::Site) == Some(location);
         self.clocks.note_sites(topology.at(location), !serves_alone);
         self.clocks.note_own(me, self.outbox.wall_clock, self.outbox.now);
-        // After a pause, calls can start before the next tick.
-        if self.outbox.now > self.next_tick + self.config.tuning.tick {
-            self.clocks.expire(self.outbox.now);
-            self.outbox.doubt = self.clocks.doubt_for_steps(self.outbox.now);
-        }
     }
 
     fn check_memory(&self) -> Result<(), Halt> {
@@ -150,11 +145,9 @@ impl ExecutionStage {
     /// Returns whether any leader on this node had yet to log the latest epoch.
     fn propose_latest_epoch(&mut self) -> Result<bool, Halt> {
         let (epoch, mut has_proposed) = (self.exchange.goals.logged, false);
-        let now = self.outbox.now;
-        let time = || self.clocks.entry_time(now);
-        for replica in self.replicas.values_mut() {
-            let proposed =
-                replica.propose(epoch, time, &self.config, &mut self.replicator, &mut self.outbox);
+        let Self { replicas, clocks, config, replicator, outbox, .. } = self;
+        for replica in replicas.values_mut() {
+            let proposed = replica.propose(epoch, clocks, config, replicator, outbox);
             has_proposed |= proposed.map_err(|divergence| (replica.id, divergence))?;
         }
         if has_proposed && epoch > self.announced {

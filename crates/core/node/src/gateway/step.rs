@@ -10,7 +10,7 @@
 
 use ledger::{
     AccountId, ArchiveOffset, BadStep, CallRef, Epoch, FollowUp, Foregone, PartitionId, Placement,
-    Preparation, RecentStep, StepOutcome, StepRequest, Timestamp, TransferId,
+    Preparation, RecentStep, StepOutcome, StepRequest, TransferId,
 };
 use service::{Caller, PaymentReply, Reply, RetryReason};
 
@@ -123,9 +123,7 @@ impl StepTask {
             _ if self.goal.asked() != *self.asked => None,
             _ if !self.is_permitted && self.account.is_some() => None,
             Err(ref reply) => Some(reply.clone()),
-            Ok(ref it)
-                if outbox.doubt.is_some_and(|doubt| doubt.concerns(&it.step, expiry_of(it))) =>
-            {
+            Ok(ref it) if outbox.doubt.is_some_and(|doubt| doubt.concerns_request(it)) => {
                 Some(Reply::Retry(RetryReason::ClocksInDoubt))
             }
             Ok(request) => {
@@ -202,9 +200,4 @@ impl StepTask {
         }
         Some(next.map_err(|why| PaymentReply::Invalid(why).into()))
     }
-}
-
-/// When the hold expires, if the step ends one.
-fn expiry_of(request: &StepRequest) -> Option<Timestamp> {
-    request.basis.filter(|_| request.step.ends_a_hold())?.expires
 }
