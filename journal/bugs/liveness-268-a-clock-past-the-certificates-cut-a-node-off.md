@@ -1,6 +1,6 @@
 # liveness-268: A clock past the certificates' expiry cut its node off
 
-**Status:** Fixed for the links that a node has.
+**Status:** Fixed.
 
 **Found by:** A model that tested 45a28ac3 from outside.
 
@@ -8,8 +8,10 @@
 
 **Cause.** The node closed every link whose certificate had expired by its own clock.
 
-**Fix.** If the clock has jumped past the node's own expiry too, a link stays until its time is up by the monotonic clock. If that wall clock is right, the peers close the link. **Still open:** new handshakes go by the wall clock, so such a node cannot connect again, and the status does not name its clock.
+**Fix.** While its wall clock is outside its own certificate's validity, a node judges its peers' certificates by the last time that was inside, carried on by the monotonic clock.
+That holds for open links and for handshakes, and in both directions. If the wall clock is right, the peers refuse the node. The status names the clock.
+A node does not start with such a clock, and says that its certificate is not valid.
 
-**Test.** `a_clock_that_jumps_past_the_nodes_own_expiry_closes_no_link_before_its_time`. Nothing tests the open part.
+**Test.** `a_clock_that_jumps_out_of_the_nodes_own_validity_closes_no_link_and_prevents_none`.
 
 **Cost.** None.

@@ -1,5 +1,6 @@
 //! Parses the identity, roles, serial number and expiry of a certificate.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -68,20 +69,6 @@ impl Certificate {
         }
     }
 
-    /// The same for the peer of a node that has the certificate `own`. A clock that jumps past both their
-    /// expiries is likely to be wrong, and must not cut the node off. If it is right, the peers do that.
-    pub async fn expiry_as_peer_of(&self, own: &Self, now: impl Fn() -> SystemTime) {
-        let left = SystemTime::from(self.expires).duration_since(now()).unwrap_or_default();
-        let began = tokio::time::Instant::now();
-        loop {
-            self.expiry(&now).await;
-            if now() < own.expires || began.elapsed() + EXPIRY_CHECK_INTERVAL >= left {
-                return;
-            }
-            tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
-        }
-    }
-
     pub(crate) fn parse(bytes: &CertificateDer) -> Option<Self> {
         let (_, certificate) = x509_parser::parse_x509_certificate(bytes).ok()?;
         let units = Vec::from_iter(certificate.subject().iter_organizational_unit());
@@ -100,6 +87,14 @@ impl Certificate {
             expires: certificate.validity().not_after.to_datetime(),
         })
     }
+}
+
+/// When the certificate in this file is valid.
+pub(crate) fn validity(path: &Path) -> Option<Range<SystemTime>> {
+    let bytes = read(path).ok()?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(&bytes).ok()?;
+    let validity = certificate.validity();
+    Some(validity.not_before.to_datetime().into()..validity.not_after.to_datetime().into())
 }
 
 pub(crate) fn read(path: &Path) -> Result<CertificateDer<'static>, Error> {
@@ -148,24 +143,5 @@ mod tests {
         assert!(timeout(hour / 60, &mut expiry).await.is_err());
         clock.set(start + 2 * hour);
         assert!(timeout(2 * EXPIRY_CHECK_INTERVAL, &mut expiry).await.is_ok());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_clock_that_jumps_past_the_nodes_own_expiry_closes_no_link_before_its_time() {
-        let (hour, start) = (Duration::from_secs(3600), SystemTime::UNIX_EPOCH);
-        let lasting = |hours| Certificate {
-            identity: Identity::Node("a1".into()),
-            serial: Serial(1),
-            expires: (start + hour * hours).into(),
-            roles: Roles::all(),
-        };
-        for (jump, closes_at_once) in [(2, true), (4, false)] {
-            let (peer, own, clock) = (lasting(1), lasting(3), Cell::new(start));
-            let mut expiry = Box::pin(peer.expiry_as_peer_of(&own, || clock.get()));
-            assert!(timeout(hour / 60, &mut expiry).await.is_err());
-            clock.set(start + jump * hour);
-            assert_eq!(timeout(hour / 2, &mut expiry).await.is_ok(), closes_at_once);
-            assert!(closes_at_once || timeout(hour / 2, &mut expiry).await.is_ok());
-        }
     }
 }

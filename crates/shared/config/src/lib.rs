@@ -32,6 +32,7 @@ mod machines;
 mod node;
 mod notary;
 mod notes;
+mod peer_clock;
 mod policy;
 mod policy_file;
 mod presence;
@@ -64,6 +65,7 @@ pub use ledger_id::{
 pub use node::{Node, NodePlan, Site, check_address, check_name, server_name};
 pub use notary::{Notary, Signed};
 pub use notes::note;
+pub use peer_clock::PeerClock;
 pub use policy::{
     Amendment, Eviction, EvictionThreshold, Limit, LimitSet, Limited, Policy,
     REVOCATION_SPREADS_WITHIN, Stamp, Versioned,

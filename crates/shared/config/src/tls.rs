@@ -8,6 +8,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::pki_types::pem::PemObject;
@@ -22,7 +23,7 @@ use service::Caller;
 
 use crate::cert_reload::{OwnCertificate, provider};
 use crate::error::OfFile;
-use crate::{Certificate, Cluster, Credentials, Error, Identity, Node, certificate};
+use crate::{Certificate, Cluster, Credentials, Error, Identity, Node, PeerClock, certificate};
 
 impl Cluster {
     pub fn api_server_tls(&self, node: &Node) -> Result<Arc<ServerConfig>, Error> {
@@ -42,13 +43,17 @@ impl Cluster {
     /// Returns the settings for `node`'s peer port. After the handshake, [`Certificate::of_peer`]
     /// says which node has connected.
     pub fn peer_server_tls(&self, node: &Node) -> Result<Arc<ServerConfig>, Error> {
-        self.server_tls(node, Port::Peer)
+        let mut config = self.server_tls(node, Port::Peer)?;
+        Arc::make_mut(&mut config).time_provider = Arc::new(PeerClock::new(node, SystemTime::now));
+        Ok(config)
     }
 
     /// Returns the settings for the connections that `node` makes to its peers. Connect with the
     /// peer's [`Node::server_name`].
     pub fn peer_client_tls(&self, node: &Node) -> Result<Arc<ClientConfig>, Error> {
-        self.client_tls(node.credentials(), Port::Peer)
+        let mut config = self.client_tls(node.credentials(), Port::Peer)?;
+        Arc::make_mut(&mut config).time_provider = Arc::new(PeerClock::new(node, SystemTime::now));
+        Ok(config)
     }
 
     fn server_tls(&self, node: &Node, port: Port) -> Result<Arc<ServerConfig>, Error> {

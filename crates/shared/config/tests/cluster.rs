@@ -3,9 +3,12 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::SystemTime;
 
 use meridian_config::{
-    Certificate, Cluster, Credentials, Error, Identity, Loss, NodePlan, Predecessor, Site,
+    Certificate, Cluster, Credentials, Error, Identity, Loss, NodePlan, PeerClock, Predecessor,
+    Site,
 };
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
@@ -197,6 +200,31 @@ fn a_bad_layout_is_explained_before_anything_is_written() {
     refused("write HOST:PORT", |plans| plans[0].api = "10.0.0.1".into());
     refused("write HOST:PORT", |plans| plans[0].api = "fd00::1:7400".into());
     refused("used twice", |plans| plans[0].peer = plans[1].api.clone());
+}
+
+#[test]
+fn a_clock_that_jumps_out_of_the_nodes_own_validity_closes_no_link_and_prevents_none() {
+    static DAYS_AHEAD: AtomicI64 = AtomicI64::new(0);
+    let wall_clock =
+        || SystemTime::now() + time::Duration::days(DAYS_AHEAD.load(Ordering::Relaxed));
+    let (_directory, cluster) = create();
+    let (a1, a2) = (&cluster.nodes[0], &cluster.nodes[1]);
+    let (mut dialler, mut host) =
+        (cluster.peer_client_tls(a1).unwrap(), cluster.peer_server_tls(a2).unwrap());
+    let clock = Arc::new(PeerClock::new(a1, wall_clock));
+    for provider in [
+        &mut Arc::make_mut(&mut dialler).time_provider,
+        &mut Arc::make_mut(&mut host).time_provider,
+    ] {
+        assert!(format!("{provider:?}").starts_with("PeerClock"));
+        *provider = clock.clone();
+    }
+    for (days, believed) in [(9_000, 0), (-2, 0), (3, 3), (9_000, 3)] {
+        DAYS_AHEAD.store(days, Ordering::Relaxed);
+        let (right, time) = (time::OffsetDateTime::now_utc(), clock.now());
+        assert_eq!((time - right + time::Duration::HOUR).whole_days(), believed);
+        assert!(handshake(dialler.clone(), a2.server_name(), host.clone()).is_some());
+    }
 }
 
 #[test]
