@@ -1,6 +1,6 @@
 # 362 `verify` samples the IDs that do not fit in memory
 
-**Status:** Current.
+**Status:** Replaced by [552](552-verify-compares-every-id.md).
 
 ## The problem
 

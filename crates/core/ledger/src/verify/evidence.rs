@@ -38,7 +38,8 @@ pub struct Evidence {
     pub recent: ArchiveDigest,
     /// Whether the records below the watermark were left out.
     pub is_partial: bool,
-    /// Of how many IDs one was sought among all the other decisions. It is 1 unless they outgrew the memory.
+    /// Always 0. The command of a release that sampled the IDs needs the field, as during an upgrade.
+    #[serde(skip_deserializing)]
     pub ids_per_sample: u64,
 }
 
@@ -54,7 +55,6 @@ impl Evidence {
             archive: if self.recent == whole.recent { archive } else { self.archive },
             legs: Legs { net: self.legs.net, ..legs },
             is_partial: false,
-            ids_per_sample: whole.ids_per_sample,
             ..self
         }
     }
@@ -81,7 +81,7 @@ impl Evidence {
             legs,
             recent,
             is_partial: false,
-            ids_per_sample: 1,
+            ids_per_sample: 0,
         }
     }
 }

@@ -54,13 +54,6 @@ impl Display for Verdict {
                 "\nThe object store {store} lacked {count} objects, which it has been given."
             )?;
         }
-        if let Some(ids @ 2..) = self.partitions.iter().map(|it| it.ids_per_sample).max() {
-            writeln!(
-                out,
-                "\nThere are too many IDs to compare them all. One in {ids} or more was checked for a \
-                 second decision, and each run chooses others."
-            )?;
-        }
         if !self.partitions.is_empty() {
             writeln!(out, "\npartition    accounts      postings  archive MB  identical on")?;
         }

@@ -58,8 +58,6 @@ pub struct PartitionSummary {
     pub accounts: u64,
     pub postings: u64,
     pub archive_bytes: u64,
-    /// Of how many IDs one was sought among all the partition's other decisions.
-    pub ids_per_sample: u64,
     /// The largest set of nodes whose replicas are identical. The figures above are theirs.
     pub agreeing: Vec<String>,
 }
@@ -251,7 +249,7 @@ impl Verdict {
             self.findings.extend(findings.into_iter().map(|it| it.at(nodes, id)));
         }
         let AgreeingReplicas {
-            evidence: Evidence { accounts, postings, archive_end, legs, ids_per_sample, .. },
+            evidence: Evidence { accounts, postings, archive_end, legs, .. },
             nodes,
         } = sets.swap_remove(0);
         self.partitions.push(PartitionSummary {
@@ -259,7 +257,6 @@ impl Verdict {
             accounts,
             postings,
             archive_bytes: archive_end.0,
-            ids_per_sample,
             agreeing: nodes,
         });
         legs
