@@ -196,6 +196,7 @@ impl ExecutionLoop {
                         let mut status = status.clone();
                         self.peers.0.releases.add_to(&mut status);
                         self.peers.0.contact.add_to(&mut status);
+                        status.waiting_for.extend(telemetry::stuck_log(&status.seen_by));
                         self.superseded.iter().for_each(|it| it.add_to(&mut status));
                         reply = Reply::Status(status).into();
                     } else if self.superseded.is_some() {

@@ -18,7 +18,7 @@ mod recent;
 
 pub use calls::Timer;
 pub use log::{LOG_FILTER_VARIABLE, OPERATOR_TARGET, log_to_stderr};
-pub use log_queue::log_has_room;
+pub use log_queue::{log_has_room, stuck_log};
 pub use lookups::DiskLookup;
 pub use members::MemberCounts;
 pub use metrics::{Business, Expiries, metrics};

@@ -22,7 +22,18 @@ pub fn log_has_room() -> bool {
     BACKLOG.has_room()
 }
 
+/// What the status of this node waits for, unless its log has room.
+pub fn stuck_log(node: &str) -> Option<String> {
+    BACKLOG.awaited(node)
+}
+
 impl Backlog {
+    fn awaited(&self, node: &str) -> Option<String> {
+        let refused = "operators' payments, backups and changes of machines";
+        (!self.has_room())
+            .then(|| format!("{node} to write its log messages; until then it refuses {refused}"))
+    }
+
     fn has_room(&self) -> bool {
         self.0.load(Relaxed) < LINES_MAX / 8
     }
@@ -95,7 +106,8 @@ mod tests {
             entrance.write_all(LINE).unwrap();
             lines += 1;
         }
+        assert!(BACKLOG.awaited("a1").unwrap().starts_with("a1 to write its log messages"));
         log.read_exact(&mut vec![0; lines * LINE.len()]).unwrap();
-        assert!(BACKLOG.has_room());
+        assert!(BACKLOG.has_room() && BACKLOG.awaited("a1").is_none());
     }
 }
