@@ -80,13 +80,18 @@ impl fmt::Display for ConfirmedFigures {
 
 /// Grants `count` holds beside the run's load and at its rate, and lets them all expire at one instant.
 pub(crate) fn expire_at_once(run: &mut Run, count: u64) -> Result<()> {
-    let (rate, load) = (run.testbed.settings.rate, run.testbed.load.clone());
-    let wait = Duration::from_secs_f64(count as f64 / rate as f64) + EXPIRY_MARGIN;
-    let (expiry, population) = (run.now() + wait, run.testbed.population.clone());
-    let holds = load::holds_with_one_expiry(population, count, rate, SystemTime::now() + wait)?;
-    let stream = load.offer(holds, Pace::open_loop(rate))?;
-    run.testbed.await_stream(stream, count, "granting the holds")?;
-    let open = load.open_holds();
+    let mut wait = Duration::from_secs_f64(count as f64 / run.testbed.settings.rate as f64);
+    let (expiry, open) = loop {
+        let began = run.now();
+        let expiry = grant_holds(run, count, wait + EXPIRY_MARGIN)?;
+        let open = run.testbed.load.open_holds();
+        if run.now() < expiry || wait >= PROGRESS_TIMEOUT {
+            break (expiry, open);
+        }
+        wait = 2 * (run.now() - began);
+        run.mark("the holds were granted too slowly to be open at once, so others follow");
+        await_end_of_holds(&mut run.testbed)?;
+    };
     // A few payers may be at their limits.
     ensure!(open >= count - count / 100, "only {open} of {count} holds were open at once");
     run.wait_until(expiry);
@@ -97,6 +102,16 @@ pub(crate) fn expire_at_once(run: &mut Run, count: u64) -> Result<()> {
     run.require_pace(expiry..run.now());
     run.require_every_second_fast(expiry..run.now());
     Ok(())
+}
+
+/// Returns the instant at which they expire, which is `wait` from now.
+fn grant_holds(run: &mut Run, count: u64, wait: Duration) -> Result<Duration> {
+    let (rate, population) = (run.testbed.settings.rate, run.testbed.population.clone());
+    let expiry = run.now() + wait;
+    let holds = load::holds_with_one_expiry(population, count, rate, SystemTime::now() + wait)?;
+    let stream = run.testbed.load.offer(holds, Pace::open_loop(rate))?;
+    run.testbed.await_stream(stream, count, "granting the holds")?;
+    Ok(expiry)
 }
 
 /// Waits until the payees' feeds have shown the end of every hold.
