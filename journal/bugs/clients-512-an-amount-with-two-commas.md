@@ -12,10 +12,15 @@ The check for a split amount tried only one comma. That reading has the invalid 
 
 ## Fix
 It tries as many commas as there are optional columns after the amount.
-It still takes only digits for an amount's end, so `25,50 EUR` under `amount,reference` is 25 with the reference `50 EUR`.
+
+That fix took only digits for an amount's end, so `25,50 EUR` under `amount,reference` still paid 25, with the reference `50 EUR`. So did a spreadsheet's `2,5E+06`.
+Now one to three digits count whatever words or signs follow them, and any digits count before a currency or an exponent. A list of currencies would miss `50 francs` and `5k`.
+
+A cell with further digits, such as a date or a sort code, is no amount's end. Nor are four digits alone: no currency in use has four decimals, and most invoice numbers look like that.
 
 ## Tests
 That row is among the bad files in `clients/rust/tests/client/csv.rs`. It was not run without the fix. The tester's script showed that failure, on real processes.
+`the_end_of_an_amount_is_known_whatever_unit_follows_it` failed without the second fix.
 
 ## Cost
-A few more rows that have two readings need quotes.
+A few more rows that have two readings need quotes, such as one with `12 High Street` directly after its amount.

@@ -287,12 +287,30 @@ impl Header {
     }
 }
 
-/// Whether `next` could be the thousands of a sum, or its decimals, of which no currency in use has over
-/// three. A lone 0 would not change the sum.
+/// Whether `next` could be the thousands or the decimals of a sum, with any unit after them.
+///
+/// No currency in use has over three decimals, so a longer number is a reference, unless an exponent or a
+/// currency follows it. A lone 0 would not change the sum. Further digits make a date or a code.
 fn may_continue_a_sum(next: &str) -> bool {
-    let digits = next.split_once('.').map_or(next, |(whole, _)| whole);
-    digits.bytes().all(|it| it.is_ascii_digit())
-        && (digits.len() == 3 || digits == next && matches!(next.len(), 1 | 2) && next != "0")
+    let (digits, mut rest) = split_digits(next);
+    while digits == 3
+        && let Some((1.., after)) = rest.strip_prefix(['.', ' ', '\'']).map(split_digits)
+    {
+        rest = after;
+    }
+    let unit = rest.trim();
+    let power = unit.strip_prefix(['E', 'e']).map(|it| split_digits(it.trim_start_matches('+')));
+    let is_currency = unit.len() == 3 && unit.bytes().all(|it| it.is_ascii_uppercase())
+        || unit.ends_with(|it| matches!(it, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}'));
+    let may_be_unit =
+        !unit.contains(|it: char| it.is_ascii_digit()) && (digits <= 3 || is_currency);
+    digits > 0 && next != "0" && (may_be_unit || matches!(power, Some((1..=2, ""))))
+}
+
+/// Returns how many digits the text begins with, and what follows them.
+fn split_digits(text: &str) -> (usize, &str) {
+    let rest = text.trim_start_matches(|it: char| it.is_ascii_digit());
+    (text.len() - rest.len(), rest)
 }
 
 /// Whether a cell of the header names this column, as `Opening Balance` names `opening_balance`.

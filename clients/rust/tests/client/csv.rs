@@ -57,6 +57,23 @@ fn a_row_that_could_be_read_in_two_ways_is_refused() {
 }
 
 #[test]
+fn the_end_of_an_amount_is_known_whatever_unit_follows_it() {
+    let files = |cell: &str| {
+        ["id,credit,amount,reference\n", "reference,id,credit,amount,note\n,"]
+            .map(|start| format!("{start}@,34,25,{cell}\n"))
+    };
+    let ends = "50 EUR|50EUR|50 €|50\u{a0}€|5 zł|50 kr.|50 Swiss francs|50-|50 CR|500.00 USD|500.-|\
+        500/-|5k|5E+06|23457E+11|5000 EUR|5000 €|500 000";
+    for text in ends.split('|').flat_map(files) {
+        assert!(read(&text).is_err_and(|it| it.contains("one number, 25,")), "{text}");
+    }
+    let others = "09/01/2027|09.01.2027|9 Jan 2027|20-45-77|2024 rent|EUR|-|97a5de-1c97|10:30";
+    for text in others.split('|').flat_map(files) {
+        assert!(read(&text).is_ok(), "{text}");
+    }
+}
+
+#[test]
 fn a_row_that_can_be_read_in_only_one_way_is_taken() {
     for (text, reference) in [
         ("id,credit,amount,reference\n@,34,25,\"50\"\n", "50"),
