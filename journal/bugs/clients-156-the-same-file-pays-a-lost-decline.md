@@ -1,6 +1,6 @@
 # clients-156: After a restore, `meridian batch` paid a row that it had reported as never to be paid
 
-**Status:** Fixed for the declines that these commands have reported with the same directory.
+**Status:** Fixed for the declines that these commands have reported with the same directory, or to the same user on the same machine. Open for other machines.
 
 **Found by:** A model that tested `45a28ac3` from outside.
 
@@ -14,10 +14,14 @@ The advice left out step 3 of the manual, and nothing but the bank's memory knew
 `batch` and `transfer` note declines and conflicts next to the cluster file, and send nothing while the ledger has lost one of those that they are given
 ([decision 352](../decisions/352-the-commands-remember-what-they-called-unpaid.md)). The advice names the steps.
 
-No fix is possible for a decline that was reported elsewhere. Neither the restored ledger nor this directory has any trace of it. The same command on the same files is also how step 4 resends a lost transfer that had settled, and that one must be paid.
+At first a new cluster file in a new directory lost those notes. They now have a copy in the user's state directory, under the fingerprint of the cluster's authority,
+which a recovery and a restore keep. The ledger ID would not do, since it changes, and one file for all clusters would let a test cluster's declines stop real payments.
+
+No fix is possible for a decline that was reported on another machine. Neither the restored ledger nor this machine has any trace of it. The same command on the same files is also how step 4 resends a lost transfer that had settled, and that one must be paid.
 
 ## Tests
-`a_decline_that_a_restore_has_lost_is_not_paid_by_the_same_file_or_command`. `a_lost_decline_that_was_reported_elsewhere_is_not_paid` shows what remains, and is expected to fail.
+`a_decline_that_a_restore_has_lost_is_not_paid_by_the_same_file_or_command`, and `a_lost_decline_is_not_paid_from_another_directory`, which paid the row without the copy.
+`a_lost_decline_that_was_reported_elsewhere_is_not_paid` shows what remains, and is expected to fail.
 
 ## Cost
-About 100 bytes for each unpaid row in each run, and two fsyncs in a run that has one. Both commands read that file whole.
+About 200 bytes for each unpaid row in each run. A run that has one fsyncs both files and the directories above them. Both commands read those files whole.

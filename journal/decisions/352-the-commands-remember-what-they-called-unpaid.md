@@ -12,7 +12,7 @@ After a loss, resending a file can pay a declined row as well as its replacement
 | Use the ID up automatically | It cannot be undone, and a bank that has not replaced the transfer may want it paid |
 | **Note each decline and conflict, and refuse a run that has one which the ledger has lost** | Chosen. A file that has none is sent as before |
 
-The notes belong to the cluster file's directory, so that they outlive a new file. A row is also refused if the recovery itself has paid it, because its replacement is probably in the same file.
+The notes belong to the cluster file's directory, so that they outlive a new file, and have a copy in the user's state directory, which outlives a new directory. A row is also refused if the recovery itself has paid it, because its replacement is probably in the same file.
 A decline is matched by its ID alone, since exact terms missed some ([clients-170](../bugs/clients-170-a-lost-decline-is-paid-with-other-terms.md)).
 A plain transfer of 1 to an account that does not exist is never refused: that is how step 3 uses an ID up, again after each change.
 

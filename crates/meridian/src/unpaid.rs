@@ -6,11 +6,15 @@
 //! kept next to the cluster file, as a line with the ledger ID and the transfer ID. A decline holds for its ID
 //! under any terms. A conflict's line has the accounts and the amount too, because the transfer that owns
 //! the ID may have to be sent again. If that is a hold with the very same ones, the line ends in `unheld`.
+//!
+//! A new ledger's cluster file is often put in a new directory, so the user's state directory has a copy.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, ErrorKind, Write};
-use std::path::PathBuf;
+use std::env;
+use std::fs::{DirBuilder, File};
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use client::{BalanceAnswer, CallError, Client, PaymentAnswer, ReadError};
@@ -30,22 +34,30 @@ const PAID: &str = "has been paid in this ledger, so its replacement must not be
 const HELD: &str = "was a hold: in the place of step 3, resend the hold and any post or void";
 
 pub struct Unpaid {
-    path: PathBuf,
     ledger: Uuid,
     /// What earlier ledgers have refused for good.
     earlier: BTreeSet<String>,
+    copies: Vec<Notes>,
+}
+
+struct Notes {
+    path: PathBuf,
     /// The file once something has been noted, or why that has failed.
-    notes: Option<io::Result<File>>,
+    file: Option<io::Result<File>>,
 }
 
 impl Unpaid {
     pub fn load(cluster: &Cluster) -> Result<Self> {
-        let (path, mut earlier) = (cluster.directory().join(FILE), BTreeSet::new());
-        let unreadable = || format!("nothing was sent, because {} cannot be read", path.display());
-        match File::open(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            file => {
-                for line in BufReader::new(file.with_context(unreadable)?).split(b'\n') {
+        let own = Path::new("meridian").join(cluster.authority_fingerprint()?);
+        let places = [Some(cluster.directory().to_owned()), state_home().map(|it| it.join(own))];
+        let (mut earlier, mut copies) = (BTreeSet::new(), Vec::new());
+        for path in places.into_iter().flatten().map(|it| it.join(FILE)) {
+            let unreadable =
+                || format!("nothing was sent, because {} cannot be read", path.display());
+            // A service's account may have a home that it cannot enter.
+            if path.exists() {
+                for line in BufReader::new(File::open(&path).with_context(unreadable)?).split(b'\n')
+                {
                     // A line that a crash has torn was never reported.
                     let line = line.with_context(unreadable)?;
                     if let Some((ledger, transfer)) = String::from_utf8_lossy(&line).split_once(' ')
@@ -55,8 +67,9 @@ impl Unpaid {
                     }
                 }
             }
+            copies.push(Notes { path, file: None });
         }
-        Ok(Self { path, ledger: cluster.id, earlier, notes: None })
+        Ok(Self { ledger: cluster.id, earlier, copies })
     }
 
     pub fn is_from_earlier_ledger(&self, step: &PaymentStep) -> bool {
@@ -96,13 +109,14 @@ impl Unpaid {
             dangers.splice(NAMED_MAX.., [format!("and {more} more")]);
         }
         if !dangers.is_empty() {
+            let paths = self.copies.iter().map(|it| &it.path).filter(|it| it.exists());
             bail!(
                 "nothing was sent, because it could pay twice. These transfers were reported as not \
                  paid, or were holds, and a recovery or a restore has lost that answer:\n{}\nTake step 3 of \
                  docs/ledger-change.md for each, and then leave it out. If you have not replaced one \
                  and want it paid, delete its lines from {}",
                 dangers.join("\n"),
-                self.path.display()
+                Vec::from_iter(paths.map(|it| it.to_string_lossy())).join(" and ")
             );
         }
         Ok(())
@@ -135,30 +149,51 @@ impl Unpaid {
     }
 
     fn write(&mut self, transfer: &str) {
-        let open = || {
-            let mut file = File::options().create(true).append(true).open(&self.path)?;
-            file.write_all(b"\n").map(|()| file)
-        };
         let line = format!("{} {transfer}\n", self.ledger);
-        if let Ok(file) = self.notes.get_or_insert_with(open)
-            && let Err(error) = file.write_all(line.as_bytes())
-        {
-            self.notes = Some(Err(error));
-        }
+        self.copies.iter_mut().for_each(|it| it.append(&line));
     }
 
     /// Makes the notes durable. A failure must not keep the outcomes from the user.
     pub fn save(self) {
-        let directory = self.path.parent().expect("the file is in a directory");
-        let sync = |file: File| file.sync_all().and_then(|()| File::open(directory)?.sync_all());
-        if let Some(Err(error)) = self.notes.map(|file| file.and_then(sync)) {
-            remark(format!(
-                "Cannot note the unpaid transfers in {}: {error}. After a change of ledger, nothing \
-                 will keep this command from paying them.",
-                self.path.display()
-            ));
+        for Notes { path, file } in self.copies {
+            if let Some(Err(error)) = file.map(|file| sync(&file?, &path)) {
+                remark(format!(
+                    "Cannot note the unpaid transfers in {}: {error}. After a change of ledger, that \
+                     file will not keep this command from paying them.",
+                    path.display()
+                ));
+            }
         }
     }
+}
+
+impl Notes {
+    fn append(&mut self, line: &str) {
+        let open = || {
+            let directory = self.path.parent().expect("the file is in a directory");
+            DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+            let mut file = File::options().create(true).append(true).open(&self.path)?;
+            file.write_all(b"\n").map(|()| file)
+        };
+        if let Ok(file) = self.file.get_or_insert_with(open)
+            && let Err(error) = file.write_all(line.as_bytes())
+        {
+            self.file = Some(Err(error));
+        }
+    }
+}
+
+/// The file and the directories above it may be new, unless they are unreadable or on another file system.
+fn sync(file: &File, path: &Path) -> io::Result<()> {
+    file.sync_all()?;
+    let device = |file: &File| file.metadata().map(|it| it.dev()).ok();
+    let above = path.ancestors().skip(1).map_while(|it| File::open(it).ok());
+    above.take_while(|it| device(it) == device(file)).try_for_each(|it| it.sync_all())
+}
+
+fn state_home() -> Option<PathBuf> {
+    let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    named.or_else(|| Some(env::home_dir()?.join(".local/state")))
 }
 
 /// The payment that has this step's ID, if that has moved money or holds it, and the caller may see it.

@@ -93,6 +93,7 @@ impl TestDir {
             command.args(["--id", &uuid::Uuid::new_v4().to_string()]);
         }
         command.env("TMPDIR", self.path()).env_remove("MERIDIAN_CLUSTER");
+        command.env("XDG_STATE_HOME", self.path().join("state"));
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::TestDir;
+use crate::harness::{TestDir, member, until};
 
 fn lab_where_account_12_has(balance: u64) -> TestDir {
     let dir = TestDir::new();
@@ -11,6 +11,14 @@ fn lab_where_account_12_has(balance: u64) -> TestDir {
     fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
     dir.succeed("lab up --dir . --accounts accounts.csv");
     dir
+}
+
+/// Hides the commands' notes, as if they now ran on another machine, or else brings them back.
+fn change_machines(dir: &TestDir) {
+    for notes in ["unpaid-transfers.txt", "state"].map(|it| dir.path().join(it)) {
+        let aside = notes.with_extension("aside");
+        fs::rename(&aside, &notes).or_else(|_| fs::rename(&notes, &aside)).unwrap();
+    }
 }
 
 #[test]
@@ -52,6 +60,34 @@ fn a_decline_that_a_restore_has_lost_is_not_paid_by_the_same_file_or_command() {
 }
 
 #[test]
+fn a_lost_decline_is_not_paid_from_another_directory() {
+    let dir = lab_where_account_12_has(0);
+    let id = |number: u8| format!("0c0ffee0-0000-4000-8000-00000000000{number}");
+    fs::write(dir.path().join("rows.csv"), format!("id,debit,credit,amount\n{},12,34,70\n", id(1)))
+        .unwrap();
+    let send_from = |place: &str| {
+        let cluster = dir.cluster();
+        let own = cluster.credentials(member(7)).unwrap();
+        let [ca, cert, key] = [&cluster.ca, &own.cert, &own.key].map(|it| it.display());
+        let nodes = Vec::from_iter(cluster.data_nodes().map(|it| &*it.api)).join(" ");
+        fs::create_dir(dir.path().join(place)).unwrap();
+        let file = format!("{place}/bank.json");
+        let connect = format!("connect --ca {ca} --cert {cert} --key {key} --to {file} {nodes}");
+        until(|| dir.spawn(&connect).finish().0 == Some(0));
+        dir.spawn(&format!("batch rows.csv --cluster {file} --timeout 60")).finish()
+    };
+    dir.succeed("backup take --to backups --cluster lab.json");
+    assert_eq!(send_from("before").1["summary"]["declined"]["rows"], 1);
+    dir.succeed("lab restore --from backups --dir .");
+    dir.succeed(&format!(
+        "accounts fund 12 --amount 99 --id {} --cluster lab.json --timeout 60",
+        id(2)
+    ));
+    let (status, report) = send_from("after");
+    assert!(status == Some(2) && report["message"].to_string().contains(&id(1)), "{report}");
+}
+
+#[test]
 fn a_row_that_was_paid_with_a_reference_is_not_called_unpaid_without_it() {
     let dir = lab_where_account_12_has(900);
     let run = |options: &str, second_amount: u8| {
@@ -89,11 +125,10 @@ fn a_lost_decline_that_is_paid_under_other_terms_stops_its_file_but_a_lost_confl
     assert_eq!(pay(2, "--amount 5").1["outcome"], "settled");
 
     // A program without the notes pays the declined ID.
-    let [notes, aside] = ["unpaid-transfers.txt", "aside"].map(|it| dir.path().join(it));
-    fs::rename(&notes, &aside).unwrap();
+    change_machines(&dir);
     run(&format!("accounts fund 12 --amount 5000 --id {}", id(9)));
     assert_eq!(pay(1, "--amount 900 --reference INV").1["outcome"], "settled");
-    fs::rename(&aside, &notes).unwrap();
+    change_machines(&dir);
     let rows = format!("id,debit,credit,amount\n{},12,34,900\n{},12,34,900\n", id(1), id(3));
     fs::write(dir.path().join("rows.csv"), rows).unwrap();
     assert_eq!(run("batch rows.csv --member 7").0, Some(2));
@@ -189,7 +224,7 @@ mod known_issues {
         let transfer = format!("transfer --member 7 --debit 12 --credit 34 --amount 70 {id}1");
         dir.succeed("backup take --to backups --cluster lab.json");
         assert_eq!(run(&transfer)["outcome"], "declined");
-        fs::remove_file(dir.path().join("unpaid-transfers.txt")).unwrap();
+        change_machines(&dir);
         dir.succeed("lab restore --from backups --dir .");
         run(&format!("accounts fund 12 --amount 5000 {id}2"));
         assert_ne!(run(&transfer)["outcome"], "settled", "the lost decline was paid");

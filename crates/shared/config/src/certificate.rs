@@ -10,11 +10,12 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use service::{Role, Roles};
+use sha2::{Digest, Sha256};
 use time::OffsetDateTime;
 
 use crate::error::OfFile;
 use crate::files::text_of;
-use crate::{Error, Identity, Serial};
+use crate::{Cluster, Error, Identity, Serial};
 
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -95,6 +96,14 @@ pub(crate) fn validity(path: &Path) -> Option<Range<SystemTime>> {
     let (_, certificate) = x509_parser::parse_x509_certificate(&bytes).ok()?;
     let validity = certificate.validity();
     Some(validity.not_before.to_datetime().into()..validity.not_after.to_datetime().into())
+}
+
+impl Cluster {
+    /// Tells this cluster from others in every file that describes it, also after a recovery or a restore.
+    pub fn authority_fingerprint(&self) -> Result<String, Error> {
+        let digest = Sha256::digest(read(&self.ca)?);
+        Ok(format!("{:032x}", u128::from_be_bytes(*digest.first_chunk().expect("it has 32 bytes"))))
+    }
 }
 
 pub(crate) fn read(path: &Path) -> Result<CertificateDer<'static>, Error> {
