@@ -5,11 +5,12 @@
 //! that wait on a silent node are told to try another, but they stay registered here, so that a
 //! late reply is still used if the node was alive after all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use service::{Call, Reply};
+use tokio::runtime::{self, Handle};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedSender};
 use tokio::sync::oneshot;
@@ -77,14 +78,14 @@ impl Down {
 pub(crate) struct Link {
     pub endpoint: Endpoint,
     down: Arc<Down>,
-    /// The queue to the task that owns the stream. The task starts with the first job, and ends
-    /// when the link or its runtime is dropped.
-    queue: Mutex<Option<Sender<Job>>>,
+    /// The queues to the tasks that own a stream. Each runtime has its own, since another's may be idle.
+    /// A task starts with its first job, and ends when the link or its runtime is dropped.
+    queues: Mutex<HashMap<runtime::Id, Sender<Job>>>,
 }
 
 impl Link {
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, down: Arc::default(), queue: Mutex::default() }
+        Self { endpoint, down: Arc::default(), queues: Mutex::default() }
     }
 
     /// Returns true if the stream has broken or gone silent, and nothing has been received from the
@@ -106,9 +107,9 @@ impl Link {
     }
 
     fn enqueue(&self, job: Job) -> bool {
-        let mut queue = self.queue.lock().unwrap_or_else(PoisonError::into_inner);
-        queue.take_if(|sender| sender.is_closed());
-        let sender = queue.get_or_insert_with(|| {
+        let mut queues = self.queues.lock().unwrap_or_else(PoisonError::into_inner);
+        queues.retain(|_, sender| !sender.is_closed());
+        let sender = queues.entry(Handle::current().id()).or_insert_with(|| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
             let (endpoint, down) = (self.endpoint.clone(), self.down.clone());
             let task = LinkTask { endpoint, down, queue, probes: Vec::new(), has_answered: false };
