@@ -174,6 +174,10 @@ impl Requests {
         if let Some(problem) = problem {
             return self.respond(stream, refusal(problem, is_grpc), Some(&head), protocol);
         }
+        if is_grpc && grpc::is_unknown_method(&head) && P::IS_MULTIPLEXED {
+            let refusal = tonic::Status::unimplemented("this node has no such method").into_http();
+            return self.respond(stream, refusal, Some(&head), protocol);
+        }
         let fixed = if is_grpc { GRPC_REQUEST_BYTES } else { JSON_REQUEST_BYTES };
         let charge =
             self.memory.charge(fixed + head.allocated_bytes() + head.count() * HEADER_BYTES);

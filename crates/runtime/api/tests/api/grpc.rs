@@ -87,6 +87,20 @@ async fn reflection_answers_on_an_open_stream_but_not_without_end() {
 }
 
 #[tokio::test]
+async fn an_unknown_method_is_refused_while_its_request_is_open() {
+    let world = World::start();
+    let mut connection = Connection::open(&world, member(7)).await;
+    for path in ["/meridian.v1.Ledger/Later", "/grpc.health.v1.Health/Later", "/other.Service/Chat"]
+    {
+        let open = Body::from_stream(stream::pending::<std::io::Result<Vec<u8>>>());
+        let call = crate::request("POST", path).header("content-type", "application/grpc");
+        let answer = connection.0.send_request(call.body(open).unwrap());
+        let answer = tokio::time::timeout(Duration::from_secs(60), answer).await.expect(path);
+        assert_eq!(answer.unwrap().headers()["grpc-status"], "12", "{path}");
+    }
+}
+
+#[tokio::test]
 async fn an_id_is_the_same_id_in_grpc_and_in_json() {
     let world = World::start();
     let bank = Connection::open(&world, member(7)).await;
