@@ -299,7 +299,7 @@ func openingsJSON(openings ...Ask) string {
 		const row = `{"account":"%d","member":%d,"opening_balance":"%d","overdraft_limit":"%d"}`
 		rows = append(rows, fmt.Sprintf(row, it.Account, it.Member, it.Opening, it.Limit))
 	}
-	return `{"accounts":[` + strings.Join(rows, ",") + `]}`
+	return `{"new_members":true,"accounts":[` + strings.Join(rows, ",") + `]}`
 }
 
 func (c *Call) request() (path, body string) {

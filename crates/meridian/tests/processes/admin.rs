@@ -199,17 +199,19 @@ fn an_operators_transfers_and_backups_are_logged_with_the_operators_name() {
     until(|| is_logged(&["act=\"backup\"", "operator=alice"]));
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "a mistyped owner became a member")]
-    fn an_opening_over_http_for_a_member_that_nobody_knows_is_refused() {
-        let dir = two_banks();
-        dir.succeed(&format!("{CUTOFF} --cluster lab.json --timeout 60"));
-        let opening = json!({ "account": "5", "member": 888, "opening_balance": "0", "overdraft_limit": "0" });
-        let body = json!({ "accounts": [opening] });
+#[test]
+fn an_opening_over_http_for_a_member_that_nobody_knows_is_refused() {
+    let dir = two_banks();
+    dir.succeed(&format!("{CUTOFF} --cluster lab.json --timeout 60"));
+    let opening =
+        json!({ "account": "5", "member": 888, "opening_balance": "0", "overdraft_limit": "0" });
+    let body = json!({ "accounts": [opening] });
+    let answer = https(&dir.cluster(), Caller::Operator, "a1", "POST /v1/accounts", &body);
+    let (status, refusal) = answer.unwrap();
+    assert_eq!((status, &refusal["reason"]), (409, &json!("unknown_member")), "{refusal}");
+    for new_members in [true, false] {
+        let body = json!({ "accounts": [opening], "new_members": new_members });
         let answer = https(&dir.cluster(), Caller::Operator, "a1", "POST /v1/accounts", &body);
-        assert_ne!(answer.unwrap().0, 200, "a mistyped owner became a member");
+        assert_eq!(answer.unwrap().0, 200);
     }
 }

@@ -21,7 +21,9 @@ use tonic::Status;
 use wire::proto::{self, call};
 use wire::{BATCH_MAX, Problem};
 
-use super::{Batch, CONTENT_TYPE, MESSAGE_BYTES_MAX, SERVICE_PATH, invalid, run_batch};
+use super::{
+    Batch, CONTENT_TYPE, MESSAGE_BYTES_MAX, SERVICE_PATH, answer, has_steps, invalid, run_batch,
+};
 use crate::ServedLedger;
 use crate::backend::{Answer, Session};
 use crate::connection::{Address, begin_response, headers_of};
@@ -263,14 +265,20 @@ impl Exchange {
         };
         let well_formed = calls.into_iter().filter_map(|proto::Call { tag, kind }| {
             match kind {
-                Some(call::Kind::Batch(_) | call::Kind::PaymentBatch(_))
-                    if batches.len() >= BATCHES_MAX || !session.memory.has_room() =>
+                Some(kind)
+                    if (matches!(kind, call::Kind::Batch(_) | call::Kind::PaymentBatch(_))
+                        || has_steps(&kind))
+                        && (batches.len() >= BATCHES_MAX || !session.memory.has_room()) =>
                 {
                     let refusal = wire::encode_reply(Reply::Retry(RetryReason::RateLimited));
                     replies.push(proto::Reply { tag, kind: Some(refusal) });
                 }
                 Some(call::Kind::Batch(batch)) => start_batch(tag, batch.into()),
                 Some(call::Kind::PaymentBatch(batch)) => start_batch(tag, batch.into()),
+                Some(kind) if has_steps(&kind) => {
+                    let session = session.clone();
+                    batches.push(Box::pin(async move { answer(&session, tag, kind).await }));
+                }
                 kind => match wire::decode_call(kind) {
                     Ok(call) => return Some((tag, call)),
                     Err(problem) => replies.push(invalid(tag, problem)),

@@ -52,7 +52,7 @@ use crate::callers::Callers;
 use crate::duties::DutyReader;
 use crate::lanes::{Lane, Lanes};
 use crate::served_ledger::Mismatch;
-use crate::{batch, recorder};
+use crate::{batch, owners, recorder};
 
 const OPENAPI: &str = include_str!("../../../../../proto/openapi.json");
 
@@ -213,8 +213,14 @@ async fn open_accounts(
     session: Caller,
     request: Request,
 ) -> Result<Json<OpeningResults>, ErrorResponse> {
-    let call = request::openings(&request::body(request, OPENINGS_BYTES_MAX).await?)?;
-    match session.call(call).await {
+    let (call, new_members) =
+        request::openings(&request::body(request, OPENINGS_BYTES_MAX).await?)?;
+    let reply = if new_members {
+        session.call(call).await
+    } else {
+        owners::call_if_known(&session, call).await?
+    };
+    match reply {
         Reply::Opened(results) => Ok(Json(OpeningResults::of(results))),
         other => Err(refusal(other).into()),
     }

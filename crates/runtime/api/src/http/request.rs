@@ -196,15 +196,20 @@ pub(super) struct OpeningsRequest<'a> {
     /// opened get `opened` again, and not `already_open`.
     #[schemars(with = "Option<Uuid>")]
     id: Field<'a>,
+    /// Allows owners that have no account yet. It is not needed until a cut-off shows
+    /// any member.
+    #[serde(default)]
+    new_members: bool,
 }
 
-pub(super) fn openings(json: &[u8]) -> Result<Call, Problem> {
-    let OpeningsRequest { accounts, id } = object(json)?;
+/// Returns the call, and whether it may add members.
+pub(super) fn openings(json: &[u8]) -> Result<(Call, bool), Problem> {
+    let OpeningsRequest { accounts, id, new_members } = object(json)?;
     let mut call = wire::open_accounts(accounts, opening)?;
     if let Some(TransferId(id)) = optional("id", id, text::id)? {
         call.identify_openings(|| (id >> 64) as u64 ^ id as u64);
     }
-    Ok(call)
+    Ok((call, new_members))
 }
 
 #[derive(Deserialize, JsonSchema)]

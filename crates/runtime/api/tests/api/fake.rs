@@ -424,6 +424,17 @@ impl Book {
                 };
                 Reply::Opened(openings.into_iter().map(open).collect())
             }
+            Call::Cutoff(None) => {
+                let members = self.accounts.values().map(|it| (it.member, Default::default()));
+                let cutoff = ledger::Cutoff { positions: members.collect(), ..Default::default() };
+                let (previous_balances, totals) = Default::default();
+                Reply::Cutoff(ledger::CutoffReport { cutoff, previous_balances, totals }.into())
+            }
+            Call::Member(_, call) if matches!(*call, service::MemberCall::Accounts { .. }) => {
+                let (accounts, next, quota) = Default::default();
+                service::MemberReply::Accounts(service::AccountList { accounts, next, quota })
+                    .into()
+            }
             other => unreachable!("{other:?} is not about the book"),
         }
     }

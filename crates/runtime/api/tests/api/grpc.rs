@@ -52,6 +52,31 @@ pub fn reads(count: usize) -> Vec<proto::Call> {
 }
 
 #[tokio::test]
+async fn an_opening_for_an_unknown_member_is_refused_unless_it_may_add_members() {
+    let world = World::start();
+    let operator = Connection::open(&world, Caller::Operator).await;
+    for (account, member, new_members, is_taken) in
+        [(50, 88, false, false), (51, 8, false, true), (52, 88, true, true)]
+    {
+        let openings = vec![proto::Opening { account, member, ..Default::default() }];
+        let openings = proto::Openings { openings, id: 0, new_members };
+        let call = proto::Call { tag: 9, kind: Some(call::Kind::Openings(openings.clone())) };
+        let mut replies = exchange(&operator, stream::iter([vec![call]])).await;
+        let streamed = replies.message().await.unwrap().unwrap().replies.remove(0);
+        assert_eq!(streamed.tag, 9);
+        let unary = ledger!(operator).open_accounts(openings).await.unwrap().into_inner();
+        for reply in [streamed, unary] {
+            match reply.kind.unwrap() {
+                reply::Kind::Opened(_) if is_taken => {}
+                reply::Kind::Invalid(it) if !is_taken => assert_eq!(it.reason, "unknown_member"),
+                other => panic!("account {account}: {other:?}"),
+            }
+        }
+    }
+    assert!(!world.book.lock().unwrap().accounts.contains_key(&account(50)));
+}
+
+#[tokio::test]
 async fn the_health_service_agrees_with_the_readiness_probe() {
     let world = World::start();
     let connection = Connection::open(&world, member(7)).await;

@@ -87,7 +87,8 @@ async fn the_largest_numbers_keep_every_digit() {
     let operator = Connection::open(&world, Caller::Operator).await;
     let (number, most) = (u64::MAX.to_string(), i64::MAX.to_string());
     let opening = json!({ "account": number, "member": 65535, "opening_balance": "0", "overdraft_limit": most });
-    let opened = operator.post("/v1/accounts", json!({ "accounts": [opening, opening] })).await;
+    let body = json!({ "accounts": [opening, opening], "new_members": true });
+    let opened = operator.post("/v1/accounts", body).await;
     assert_eq!(opened, (200, json!({ "results": ["opened", "already_open"] })));
     operator.post("/v1/transfers", order(u128::MAX, u64::MAX, 2, i64::MAX as u64)).await;
 
