@@ -51,11 +51,6 @@ Two limits are older than the fix:
 - A second run of `meridian batch` knows nothing of the first run's attempts, so it goes on past the forbidden row. That is the case under "What remains".
 - A batch that exceeds a second of the member's rate limit gets no further if it is resent whole over HTTP, because replays count against the limit. The clients resend only the `retry` rows, and finish.
 
-The second limit is still open, and `a_batch_that_is_resent_whole_ends_under_a_rate_limit` is expected to fail. We weighed two fixes, and built neither:
-
-- Not charging replays, or charging them as reads, breaks the promise that each transfer of a batch counts, with a burst of one second's. A request could then make a node replay 1,000 for one.
-- Letting a resent batch wait for the limit ends it only if the limit is at least 63 a second, and the caller waits 15 s. The guide's caller waits 2 s. After a lost answer it would then get
-  no results at all, where today it gets some and can resend the rest.
-
-No fix keeps the promises. A resend ends only with one answer that has every row's result. Each row of that request counts (BAT-8), and only a second's worth may pass at once (LIM-8). So the answer must take
-(rows − limit) / limit seconds, which is 999 s in the test, and a batch is answered within 15 s. A limit of 1,000 a second or more is not affected.
+The second limit is fixed too ([decision 591](../decisions/591-a-rate-limit-lets-every-batch-end.md)). The node finds such a batch's stored answers first, and gives the limit to its new transfers.
+`a_batch_that_is_resent_whole_ends_under_a_rate_limit` fails without that. Its first form demanded that 100 new transfers pass a limit of one a second at once, which no right fix allows.
+It now demands that each resend gets a second's worth further, and no more.

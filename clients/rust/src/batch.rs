@@ -10,7 +10,6 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, stream};
 use ledger::PaymentStep;
 use service::{Batch, Call, Finality, PaymentCall, RETRY_AFTER, Reply, RetryReason};
 use tokio::time::sleep;
@@ -19,6 +18,7 @@ use wire::BATCH_MAX;
 use crate::doubts::Intent;
 use crate::{
     BalanceAnswer, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer, TransferAnswer,
+    call_each,
 };
 
 const LOOKUPS_IN_FLIGHT: usize = 100;
@@ -149,8 +149,7 @@ impl Client {
             Ok(answer_of(item, Reply::BatchStopped).expect("it is an answer"))
         };
         let (len, mut results) = (transfers.len(), Vec::new());
-        let mut answers = stream::iter(transfers).map(answer).buffered(LOOKUPS_IN_FLIGHT);
-        while let Some(answer) = answers.next().await {
+        for answer in call_each(transfers, LOOKUPS_IN_FLIGHT, answer).await {
             match answer {
                 Ok(answer) => results.push(Ok(answer)),
                 Err(CallError::NoAnswer(error)) => {

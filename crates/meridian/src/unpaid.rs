@@ -17,9 +17,8 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use client::{BalanceAnswer, CallError, Client, PaymentAnswer, ReadError};
+use client::{BalanceAnswer, CallError, Client, PaymentAnswer, ReadError, call_each};
 use config::Cluster;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{Outcome, PaymentStep, StepAction, StepOutcome, Transfer};
 use service::{PaymentHistory, PaymentReply, Reply};
 use uuid::Uuid;
@@ -99,8 +98,8 @@ impl Unpaid {
             };
             Ok::<_, CallError>(danger.map(|it| format!("{} {it}", text::of_id(step.payment.id))))
         };
-        let dangers = stream::iter(steps).map(danger).buffered(LOOKUPS_IN_FLIGHT);
-        let mut dangers: Vec<_> = match dangers.try_collect::<Vec<_>>().await {
+        let dangers = call_each(steps, LOOKUPS_IN_FLIGHT, danger).await;
+        let mut dangers: Vec<_> = match dangers.into_iter().collect::<Result<Vec<_>, _>>() {
             Ok(dangers) => dangers.into_iter().flatten().collect(),
             Err(CallError::LedgerChanged(change)) => return Err(change.into()),
             Err(CallError::NoAnswer(error)) => bail!("nothing was sent: {}", error.last),

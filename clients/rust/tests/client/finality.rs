@@ -1,8 +1,10 @@
 //! The rule for final replies, against the table that the Java and Python clients are tested with.
 
+use std::time::Duration;
+
 use futures_util::FutureExt;
 use ledger::{AdminAction, AdminOp, BadStep, Change, FollowUp, ReturnId, TransferId};
-use meridian_client::{CallError, Terms};
+use meridian_client::{CallError, Client, Options, Terms};
 use service::{Call, Caller, Finality, MemberCall, PaymentCall, PaymentReply, Reply};
 use wire::proto::{self, reply::Kind};
 
@@ -127,4 +129,19 @@ async fn a_refusal_stands_once_the_slow_attempt_has_got_the_same() {
     }
     world.nodes.iter().for_each(|node| node.behave(Behaviour::Serve));
     assert_eq!(call.await.unwrap(), refusal);
+}
+
+/// The limit allows fewer lookups within the deadline than the client has in flight.
+#[tokio::test]
+async fn the_rest_of_a_stopped_batch_is_looked_up_under_a_low_limit_on_reads() {
+    let world = World::start();
+    let limit = serde_json::json!({ "limits": { "7": { "reads_per_s": 12 } } });
+    let limit = serde_json::from_value(limit).unwrap();
+    meridian_client::policies(&world.cluster, Some(&limit)).await.unwrap();
+    let options = Options { site: None, deadline: Duration::from_secs(5) };
+    let bank = Client::first_contact(&world.cluster, member(7), options).unwrap();
+    let rest = Vec::from_iter((1..=100).map(|id| transfer(id, 1, 2, 1).into()));
+    for answer in bank.stopped(rest).await.unwrap() {
+        assert_eq!(Reply::from(answer.unwrap()), Reply::BatchStopped);
+    }
 }

@@ -18,7 +18,9 @@ const PAYMENT: &str = "transfer --debit 1 --credit 2 --amount 5";
 fn command(world: &World, words: &str) -> Command {
     world.cluster.save().unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_meridian"));
-    command.args(words.split_whitespace()).args(["--site", "a", "--timeout", "60"]);
+    command.args(words.split_whitespace()).args(["--site", "a"]);
+    command.args((!words.contains("--timeout")).then_some("--timeout=60"));
+    command.env("XDG_STATE_HOME", world.cluster.directory().join("state"));
     command.env("MERIDIAN_CLUSTER", &world.cluster.file);
     command.current_dir(world.cluster.file.parent().unwrap());
     command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -200,6 +202,17 @@ fn an_ordered_file_that_a_timed_out_read_leaves_unfinished_must_be_run_again() {
         .unwrap();
     let advice = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.code() == Some(2) && advice.contains("Run the same command"), "{advice}");
+}
+
+#[test]
+fn rows_after_a_stop_that_cannot_be_looked_up_are_not_called_possibly_paid() {
+    let world = World::start();
+    world.book.lock().unwrap().refuses_reads = true;
+    let rows = |numbers: std::ops::Range<_>| String::from_iter(numbers.map(|it| row(it, 1)));
+    write_payments(&world, &format!("{}{ID},50,2,1\n{}", rows(0..999), rows(1_000..2_000)));
+    let (_, report) =
+        spawn(&world, "batch payments.csv --ordered --member 7 --timeout 20").finish();
+    assert_eq!(report["summary"]["not_started"]["rows"], 1_000, "{}", report["summary"]);
 }
 
 /// Whoever is told that a paid row was not started may give it a new ID, and pay it twice.

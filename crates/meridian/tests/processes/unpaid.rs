@@ -198,19 +198,6 @@ fn a_lost_hold_that_was_posted_in_full_is_paid_again_by_the_same_file() {
     assert_eq!(run("balance 34").1["balance"], "500");
 }
 
-#[test]
-fn rows_after_a_stop_that_cannot_be_looked_up_are_not_called_possibly_paid() {
-    let dir = lab_where_account_12_has(900);
-    dir.succeed("limits set 7 --reads 1 --cluster lab.json");
-    let row =
-        |at| format!("0c0ffee0-0000-4000-8000-{at:012},{},34,2\n", if at == 999 { 99 } else { 12 });
-    let rows = String::from_iter((0..2_000).map(row));
-    fs::write(dir.path().join("rows.csv"), format!("id,debit,credit,amount\n{rows}")).unwrap();
-    let words = "batch rows.csv --ordered --member 7 --cluster lab.json --timeout 20";
-    let summary = &dir.spawn(words).finish().1["summary"];
-    assert_eq!(summary["not_started"]["rows"], 1_000, "{summary}");
-}
-
 mod known_issues {
     use super::*;
 

@@ -42,6 +42,8 @@ pub fn encode_call(call: &Call) -> call::Kind {
         Call::Statement(query) => call::Kind::Statement(pages::encode_statement_query(query)),
         Call::OpenAccounts(openings, batch) => call::Kind::Openings(proto::Openings {
             id: batch.id.map_or(0, Into::into),
+            // The commands check a whole file first, and know of members' certificates too.
+            new_members: true,
             openings: openings.iter().map(encode_opening).collect(),
         }),
         Call::Status => call::Kind::Status(proto::StatusQuery {}),
@@ -83,7 +85,7 @@ pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
             Call::Batch(Batch { transfers: transfers.collect::<Result<_, _>>()?, ordered })
         }
         call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
-        call::Kind::Openings(proto::Openings { openings, id }) => {
+        call::Kind::Openings(proto::Openings { openings, id, new_members: _ }) => {
             let mut call = open_accounts(openings, decode_opening)?;
             if id != 0 {
                 call.identify_openings(|| id);

@@ -7,8 +7,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer, call_each};
 use ledger::{CutoffNumber, Outcome, PaymentStep, StepOutcome};
 use service::{Call, PaymentCall, PaymentHistory, Reply, RetryReason};
 use tempfile::SpooledTempFile;
@@ -128,8 +127,8 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
             Ok(Reply::Conflict) => twin_of(&client, step).await,
             _ => Ok(None),
         };
-        let twins = stream::iter(part.iter().zip(&answers)).map(twin).buffered(LOOKUPS_IN_FLIGHT);
-        let twins: Result<Vec<_>, CallError> = twins.try_collect().await;
+        let twins = call_each(part.iter().zip(&answers).collect(), LOOKUPS_IN_FLIGHT, twin).await;
+        let twins: Result<Vec<_>, CallError> = twins.into_iter().collect();
         for (at, (row, answer)) in part.into_iter().zip(answers).enumerate() {
             match (&twins, answer) {
                 (Ok(twins), _) if let Some(twin) = &twins[at] => {
@@ -198,13 +197,13 @@ async fn look_up(
     part: Vec<PaymentStep>,
     was_quick: &mut bool,
 ) -> Result<Answers, LedgerChanged> {
-    let look_up = async |&step: &PaymentStep| {
+    let look_up = async |step: PaymentStep| {
         Ok(client.stored_answer(step).await?.map_or(Reply::UnknownTransfer, as_plain))
     };
     let (began, in_flight) =
         (Instant::now(), if *was_quick { QUICK_LOOKUPS_IN_FLIGHT } else { LOOKUPS_IN_FLIGHT });
-    let replies = stream::iter(&part).map(look_up).buffered(in_flight);
-    let replies = replies.map_ok(Ok).try_collect().await;
+    let replies = call_each(part.clone(), in_flight, look_up).await;
+    let replies = replies.into_iter().map(|it| it.map(Ok)).collect();
     *was_quick = began.elapsed() < QUICK_PART;
     match replies {
         Ok(replies) => Ok((replies, None)),

@@ -18,6 +18,7 @@
 //! later ones.
 
 mod independent;
+mod resent;
 mod stopped;
 
 use std::collections::{HashMap, HashSet};
@@ -51,6 +52,21 @@ pub(crate) async fn run(
 ) -> Vec<Result<Reply, Problem>> {
     let _charge = session.memory.charge(items.len() * ITEM_BYTES);
     let last_start = Instant::now() + start_within;
+    match session.allowance.for_replays(items.len()) {
+        Some(allowance) => {
+            let prepaid = session.with_allowance(allowance);
+            Box::pin(resent::run(session, &prepaid, items.collect(), ordered, last_start)).await
+        }
+        None => run_all(session, items, ordered, last_start).await,
+    }
+}
+
+async fn run_all(
+    session: &Session,
+    items: impl ExactSizeIterator<Item = Result<PaymentStep, Problem>>,
+    ordered: bool,
+    last_start: Instant,
+) -> Vec<Result<Reply, Problem>> {
     if ordered {
         run_in_order(session, items.collect(), last_start).await
     } else {

@@ -1,3 +1,5 @@
+use std::time::{Duration, Instant};
+
 use serde_json::{Value, json};
 use service::{Caller, RetryReason};
 
@@ -84,7 +86,7 @@ async fn an_independent_payroll_runs_all_at_once_but_for_a_repeated_id() {
     let batch = operator.post("/v1/transfers/batch", json!({ "transfers": transfers }));
     let ((_, body), ()) = tokio::join!(batch, async {
         until(async || world.nodes[0].received() >= 999).await;
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
         assert_eq!(world.nodes[0].received(), 999);
         world.nodes[0].behave(Behaviour::Serve);
     });
@@ -277,45 +279,59 @@ async fn a_stopped_batch_gets_its_answers_under_a_limit_on_reads_and_is_charged_
     let transfers =
         Vec::from_iter((0..1_000).map(|id| order(id, if id == 0 { 50 } else { 1 }, 2, 1)));
     let batch = json!({ "transfers": transfers, "ordered": true });
+    let sent_at = Instant::now();
     let (_, body) = bank.post("/v1/transfers/batch", batch).await;
     let results = body["results"].as_array().unwrap();
     assert_eq!(results[0]["reason"], "debit_not_open");
     assert!(results[1..].iter().all(|it| it["reason"] == "batch_stopped"));
-    tokio::time::sleep(std::time::Duration::from_millis(1_100)).await;
-    assert_eq!((read().await, world.balance(2)), (429, 0));
+    tokio::time::sleep(Duration::from_millis(1_100)).await;
+    // The debt is paid after five seconds.
+    assert!(read().await == 429 || sent_at.elapsed() > Duration::from_secs(5));
+    assert_eq!(world.balance(2), 0);
 }
 
-mod known_issues {
-    use super::*;
+#[tokio::test]
+async fn the_part_after_a_stopped_batch_is_looked_up_in_time_under_a_low_limit_on_reads() {
+    let world = World::start();
+    let limit = json!({ "limits": { "7": { "reads_per_s": 1 } } });
+    Connection::open(&world, Caller::Operator).await.post("/v1/policy", &limit).await;
+    let bank = Connection::open(&world, member(7)).await;
+    let look_up = async || bank.get(&format!("/v1/transfers/{}", uuid::Uuid::max())).await.0;
+    until(async || look_up().await == 429).await;
+    let transfers = Vec::from_iter((0..1_000).map(|id| order(id, 50 + id as u64, 2, 1)));
+    let batch = json!({ "transfers": transfers, "ordered": true });
+    until(async || bank.post("/v1/transfers/batch", &batch).await.0 == 200).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert_ne!(look_up().await, 429, "the client's time is up");
+}
 
-    #[tokio::test]
-    #[should_panic(expected = "the client's time is up")]
-    async fn the_part_after_a_stopped_batch_is_looked_up_in_time_under_a_low_limit_on_reads() {
-        let world = World::start();
-        let limit = json!({ "limits": { "7": { "reads_per_s": 1 } } });
-        Connection::open(&world, Caller::Operator).await.post("/v1/policy", &limit).await;
-        let bank = Connection::open(&world, member(7)).await;
-        let look_up = async || bank.get(&format!("/v1/transfers/{}", uuid::Uuid::max())).await.0;
-        until(async || look_up().await == 429).await;
-        let transfers = Vec::from_iter((0..1_000).map(|id| order(id, 50 + id as u64, 2, 1)));
-        let batch = json!({ "transfers": transfers, "ordered": true });
-        until(async || bank.post("/v1/transfers/batch", &batch).await.0 == 200).await;
-        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
-        assert_ne!(look_up().await, 429, "the client's time is up");
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "the replays used up the limit")]
-    async fn a_batch_that_is_resent_whole_ends_under_a_rate_limit() {
+/// Each attempt has 90 seconds' worth of replays ahead of the transfers that are left.
+#[tokio::test]
+async fn a_batch_that_is_resent_whole_ends_under_a_rate_limit() {
+    for ordered in [false, true] {
         let world = World::start();
         let bank = Connection::open(&world, member(7)).await;
-        let transfers = Vec::from_iter((1..=1_000).map(|id| order(id, 1, 2, 1)));
+        let transfers = Vec::from_iter((1..=930).map(|id| order(id, 1, 2, 1)));
         bank.post("/v1/transfers/batch", json!({ "transfers": transfers[..900] })).await;
-        let limit = json!({ "limits": { "7": { "transfers_per_s": 1 } } });
+        let limit = json!({ "limits": { "7": { "transfers_per_s": 10 } } });
         Connection::open(&world, Caller::Operator).await.post("/v1/policy", &limit).await;
-        until(async || bank.post("/v1/transfers", &transfers[0]).await.0 == 429).await;
-        let whole = json!({ "transfers": transfers });
-        until(async || bank.post("/v1/transfers/batch", &whole).await.0 == 200).await;
-        assert_eq!(world.balance(2), 1_000, "the replays used up the limit");
+        let foreign =
+            json!({ "transfers": Vec::from_iter((2_000..2_100).map(|id| order(id, 2, 3, 1))) });
+        let is_limited = |answer: Value| answer.to_string().contains("rate_limited");
+        until(async || is_limited(bank.post("/v1/transfers/batch", &foreign).await.1)).await;
+
+        let (whole, began) =
+            (json!({ "transfers": transfers, "ordered": ordered }), Instant::now());
+        for attempt in 1.. {
+            assert!(attempt <= 3, "the replays used up the limit");
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let answer = bank.post("/v1/transfers/batch", &whole).await.1;
+            let allowed = 10.0 * (1.0 + began.elapsed().as_secs_f64());
+            assert!((world.balance(2) - 900) as f64 <= allowed, "new transfers passed the limit");
+            if answer["results"].as_array().unwrap().iter().all(|it| it["outcome"] == "settled") {
+                break;
+            }
+        }
+        assert_eq!(world.balance(2), 930);
     }
 }

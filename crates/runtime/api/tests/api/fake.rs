@@ -392,7 +392,9 @@ impl Book {
             Call::Chain(chain) => Reply::Batch(
                 chain.transfers().iter().map(|&it| self.transfer(caller, it)).collect(),
             ),
-            Call::Balance(_) if self.refuses_reads => Reply::Retry(RetryReason::Overloaded),
+            Call::Balance(_) | Call::Lookup(_) if self.refuses_reads => {
+                Reply::Retry(RetryReason::Overloaded)
+            }
             Call::Balance(id) => match self.accounts.get(&id) {
                 Some(account) if caller.acts_for(account.member) => {
                     Reply::Account((*account).into())

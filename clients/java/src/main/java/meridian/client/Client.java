@@ -502,19 +502,32 @@ public final class Client implements AutoCloseable {
 
   /** Answers the rest of a stopped batch. One whose ID is used gets the outcome that is stored. */
   private void stopRest(List<Wire.Payment> all, PaymentOutcome[] outcomes) {
-    var inFlight = new ArrayDeque<Runnable>();
-    for (int at : IntStream.range(0, all.size()).filter(it -> outcomes[it] == null).toArray()) {
-      Wire.Payment sent = all.get(at);
-      var outcome =
-          call(Wire.Call.newBuilder().setLookup(Wire.TransferQuery.newBuilder().setId(sent.getId())))
-              .thenCompose(
-                  found -> isUnused(found) ? outcome(sent, BATCH_STOPPED) : send(Codec.alone(sent)));
-      inFlight.add(() -> outcomes[at] = await(outcome));
-      if (inFlight.size() == WINDOW) {
-        inFlight.remove().run();
+    var open = new ArrayDeque<Integer>();
+    IntStream.range(0, all.size()).filter(at -> outcomes[at] == null).forEach(open::add);
+    while (!open.isEmpty()) {
+      var part = new HashMap<Integer, CompletableFuture<PaymentOutcome>>();
+      while (part.size() < WINDOW && !open.isEmpty()) {
+        part.computeIfAbsent(open.remove(), at -> stopped(all.get(at)));
+      }
+      MeridianException.NoAnswer failure = null;
+      for (int at : part.keySet()) {
+        try {
+          outcomes[at] = await(part.get(at));
+        } catch (MeridianException.NoAnswer error) {
+          // Under a rate limit, some time out only because the others were answered.
+          failure = error;
+          open.add(at);
+        }
+      }
+      if (part.keySet().stream().allMatch(at -> outcomes[at] == null)) {
+        throw failure;
       }
     }
-    inFlight.forEach(Runnable::run);
+  }
+
+  private CompletableFuture<PaymentOutcome> stopped(Wire.Payment sent) {
+    return call(Wire.Call.newBuilder().setLookup(Wire.TransferQuery.newBuilder().setId(sent.getId())))
+        .thenCompose(found -> isUnused(found) ? outcome(sent, BATCH_STOPPED) : send(Codec.alone(sent)));
   }
 
   private static boolean isUnused(Wire.Reply found) {

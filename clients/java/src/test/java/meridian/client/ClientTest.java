@@ -290,6 +290,28 @@ class ClientTest {
     assertEquals(FRESHLY_SETTLED, client.transferBatch(transfers, true).get(1000));
   }
 
+  @Test
+  void aStoppedBatchsLookupIsRepeatedWhileOthersAreAnswered() {
+    var transfers = debitsOf(LongStream.rangeClosed(0, 1001).map(n -> n == 999 ? 99 : 1));
+    var timeout = Duration.ofSeconds(5);
+    var limited = reply("retry {reason: REASON_RATE_LIMITED retry_after_ms: 100}");
+    var unlucky = new CompletableFuture<Wire.TransferQuery>();
+    var until = new CompletableFuture<Long>();
+    home.script =
+        other.script =
+            call -> {
+              if (!call.hasLookup()) {
+                return orderedNode(call);
+              }
+              unlucky.complete(call.getLookup());
+              until.complete(System.nanoTime() + timeout.toNanos());
+              boolean waits = call.getLookup().equals(unlucky.join()) && System.nanoTime() < until.join();
+              return waits ? limited : orderedNode(call);
+            };
+    var outcomes = client.withTimeout(timeout).transferBatch(transfers, true);
+    outcomes.subList(1000, 1002).forEach(it -> assertInstanceOf(Outcome.Rejected.class, it));
+  }
+
   record Row(Wire.Reply reply, Finality finality) {
     boolean answersOwnChange() {
       return reply.hasOwnChanged() || reply.hasOwnRefused() || reply.hasUnknownAccount();
