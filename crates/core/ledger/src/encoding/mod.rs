@@ -134,13 +134,14 @@ pub(crate) fn crc_of_encoded(value: &impl Serialize) -> u32 {
 /// A check value of all that is encoded of a value of any size. It is never stored.
 #[inline]
 pub fn check_value_of(value: &(impl Serialize + ?Sized)) -> u64 {
-    let mut words = Words(Checksum::default());
+    let mut words = Words::default();
     encode(value, &mut words);
     words.0.0
 }
 
 /// Takes each number whole, so a flipped bit changes one word, and with it always the result.
-struct Words(Checksum);
+#[derive(Default)]
+pub(crate) struct Words(pub Checksum);
 
 impl Sink for Words {
     #[inline(always)]

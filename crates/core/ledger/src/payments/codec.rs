@@ -201,27 +201,6 @@ impl Notice {
     }
 }
 
-/// A checksum that takes each number whole, for a check value that is never stored.
-#[derive(Default)]
-pub(crate) struct ByWords(pub Checksum);
-
-impl Sink for ByWords {
-    #[inline(always)]
-    fn byte(&mut self, byte: u8) {
-        self.number(byte.into());
-    }
-
-    #[inline(always)]
-    fn word(&mut self, word: u64, _: usize) {
-        self.number(word);
-    }
-
-    #[inline(always)]
-    fn number(&mut self, number: u64) {
-        self.0 = self.0.with(number);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng};

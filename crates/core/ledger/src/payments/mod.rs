@@ -47,10 +47,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::totals::RunningTotals;
 use crate::commit::dedup_window::{DedupWindow, Remembered};
+use crate::encoding::Words;
 use crate::members::blocking::Blocks;
 use crate::members::opening::Quotas;
 use crate::payments::basis::StableArchive;
-use crate::payments::codec::ByWords;
 use crate::payments::holds::Holds;
 use crate::query::declines::DeclineLists;
 use crate::query::skip_links::Ladders;
@@ -102,7 +102,7 @@ impl Remembered for RecentStep {
     }
 
     fn check_value(&self) -> u64 {
-        let mut words = ByWords::default();
+        let mut words = Words::default();
         self.decision.write(&mut words);
         words.0.with(self.origin.is_some().into()).with(self.origin.map_or(0, |call| call.0)).0
     }
