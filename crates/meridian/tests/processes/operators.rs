@@ -124,21 +124,37 @@ fn the_audit_log_has_each_act_once_with_its_sums_and_the_feed_marks_an_operators
 #[test]
 fn acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is_lost() {
     let house = House::start();
-    for node in ["a2", "b2", "witness"] {
-        house.0.succeed(&format!("lab kill {node} --dir ."));
-    }
+    let lab = |step: &str| drop(house.0.succeed(&format!("lab {step} --dir .")));
+    // Between two kills a learner could take a vote, unless the sites are cut apart and have no witness.
+    let (site_b, mut learner) = (["b1", "b2", "b3"], None);
+    until(|| {
+        ["kill witness", "cut a:b"].into_iter().for_each(lab);
+        let seen = |node| house.https("alice", node, "GET /v1/status", Value::Null).1;
+        let views = ["a1", "a2", "a3", "b1", "b2", "b3"].map(seen);
+        let is_learner = |node: &str, view: &Value| {
+            let voters = view["partitions"][0]["voters"].as_array().unwrap();
+            view["grant"].is_null() && voters.len() == 5 && !voters.contains(&node.into())
+        };
+        learner = site_b.into_iter().find(|node| views.iter().all(|it| is_learner(node, it)));
+        if learner.is_none() {
+            ["heal", "start witness"].into_iter().for_each(lab);
+            until(|| seen("a1")["mode"] == "normal");
+        }
+        learner.is_some()
+    });
+    let learner = learner.unwrap();
+    site_b.iter().filter(|&&it| it != learner).for_each(|it| lab(&format!("kill {it}")));
+    lab("heal");
     let (status, _) = house.0.spawn("cutoff take --timeout 2 --cluster lab.json").finish();
     assert_eq!(status, Some(2), "the ledger still commits");
     for reads in [5, 6] {
         let limits = json!({ "limits": { "7": { "reads_per_s": reads } } });
         assert_eq!(house.https("alice", "a3", "POST /v1/policy", limits).0, 200);
         let saved =
-            || fs::read_to_string(house.0.cluster().node("b3").unwrap().data.join("policy"));
+            || fs::read_to_string(house.0.cluster().node(learner).unwrap().data.join("policy"));
         until(|| saved().is_ok_and(|text| text.contains(&format!("reads {reads}"))));
     }
-    for step in ["kill a3", "wipe a3", "kill all", "start all"] {
-        house.0.succeed(&format!("lab {step} --dir ."));
-    }
+    ["kill a3", "wipe a3", "kill all", "start all"].into_iter().for_each(lab);
     until(|| house.entries_of("alice").len() >= 2);
     let what =
         Vec::from_iter(house.entries_of("alice").into_iter().map(|mut it| it["what"].take()));
