@@ -238,6 +238,16 @@ tests:
               summary: The sites have lost each other three times or more in half an hour.
               runbook: docs/runbook.md#meridianflapping
 
+  - name: a node that starts empty after one failover is no flapping
+    interval: 1m
+    input_series:
+      - series: 'meridian_grant_number{node="a1"}'
+        values: 5 6 6 6 6 6 6
+      - series: 'meridian_grant_number{node="b1"}'
+        values: 5 6 0 6 6 6 6
+    alert_rule_test:
+      - {eval_time: 6m, alertname: MeridianFlapping, exp_alerts: []}
+
   - name: a certificate with 59 days left is named, and not one with 61
     interval: 1m
     input_series:

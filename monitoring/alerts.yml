@@ -194,8 +194,9 @@ groups:
           summary: The clock of {{ $labels.peer }} is {{ $value | humanizeDuration }} from the others.
           runbook: docs/runbook.md#meridianclockskew
 
+      # A node that starts empty reports 0 for a moment. Such a fall, and the rise after it, are no failover.
       - alert: MeridianFlapping
-        expr: max(changes(meridian_grant_number[30m])) >= 3
+        expr: max(changes(meridian_grant_number[30m]) - 2 * resets(meridian_grant_number[30m])) >= 3
         labels: {severity: ticket}
         annotations:
           summary: The sites have lost each other three times or more in half an hour.

@@ -225,17 +225,18 @@ pub fn run(Args { action }: Args) -> Result<Report> {
 
 /// The alert is about the newest backup of the running ledger, so no other's verdict may raise or end it.
 fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>) -> Result<Report> {
-    let newest = directory.choose(None)?;
+    let (newest, mut is_outdated) = (directory.choose(None)?, false);
     let report = which.if_sound(directory, file, |checked, _| {
         let (mut json, mut text) = describe(&checked);
         if let Some(Ok(cluster)) = file.map(Cluster::load) {
-            let is_outdated = crate::last_backup::is_after(&cluster, &checked)?;
+            is_outdated = crate::last_backup::is_after(&cluster, &checked)?;
             json["later_backup_taken"] = is_outdated.into();
             text.extend(is_outdated.then_some("This host has taken a later backup.\n"));
         }
         Ok(Report::new(&json, text))
     })?;
-    if which.backup.is_none_or(|it| it == newest)
+    if !is_outdated
+        && which.backup.is_none_or(|it| it == newest)
         && let Some(Ok(cluster)) = file.map(Cluster::load)
         && !directory.manifest(newest, &Trust::Anyone).is_ok_and(|it| it.cluster != cluster.id)
     {

@@ -131,6 +131,8 @@ pub fn await_failed(dir: &TestDir, duty: &str, value: u8) {
 fn the_metrics_show_a_failed_backup_check_until_one_passes() {
     let dir = TestDir::with_lab();
     let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json")).finish().0;
+    assert_eq!(run("backup take --to off-site"), Some(0));
+    assert_eq!(run("transfer --debit 1 --credit 2 --amount 1 --timeout 60"), Some(0));
     assert_eq!(run("backup take --to backups"), Some(0));
     assert_eq!(run("backup take --full --to backups"), Some(0));
     let backups = fs::read_dir(dir.path().join("backups")).unwrap().map(|it| it.unwrap().path());
@@ -140,6 +142,7 @@ fn the_metrics_show_a_failed_backup_check_until_one_passes() {
     dir.succeed("lab cut a1:all --dir .");
     assert_eq!(run("backup check backups"), Some(1));
     assert_eq!(run("backup check backups --backup 1"), Some(0));
+    assert_eq!(run("backup check off-site"), Some(0));
 
     await_failed(&dir, "backup_check", 1);
     dir.succeed("lab heal --dir .");

@@ -72,7 +72,8 @@ impl Duties {
     }
 
     fn take(&mut self, entry: &AuditEntry) {
-        let at_ms = entry.attribution.at_unix_ms;
+        // One node's clock says when it was asked for, and may be ahead. The note may be logged late.
+        let at_ms = entry.attribution.at_unix_ms.min(written_ms(entry));
         let kind = match &entry.action {
             AuditAction::CutOff { .. } => return self.cutoff_ms = self.cutoff_ms.max(at_ms),
             AuditAction::Noted { kind, .. } => &**kind,
@@ -104,8 +105,7 @@ impl Duties {
                 after = page.last()?.number;
                 for entry in &page {
                     self.take(entry);
-                    let written_ms = entry.recorded.map_or(entry.attribution.at_unix_ms, |it| it.0);
-                    oldest_ms = oldest_ms.min(written_ms);
+                    oldest_ms = oldest_ms.min(written_ms(entry));
                 }
             }
             if oldest_ms < now_ms.saturating_sub(HORIZON_MS)
@@ -118,6 +118,10 @@ impl Duties {
         }
         Some(self)
     }
+}
+
+fn written_ms(entry: &AuditEntry) -> u64 {
+    entry.recorded.map_or(entry.attribution.at_unix_ms, |it| it.0)
 }
 
 trait Log {
@@ -262,6 +266,23 @@ mod tests {
         assert_eq!((read(first, &log).await, log.entries_read.take()), (first, 0));
         log.len += 500;
         assert_eq!(read(first, &log).await, duties(1_000_500, [1_000_001, 999_800, 999_001]));
+    }
+
+    #[test]
+    fn neither_a_fast_clock_nor_a_late_note_hides_the_latest_verdict() {
+        let mut duties = Duties::default();
+        for (kind, at_unix_ms, recorded) in
+            [(OF_VERIFY.sound, 9_000, 10), (OF_VERIFY.unsound, 20, 21), (OF_VERIFY.sound, 15, 30)]
+        {
+            duties.take(&AuditEntry {
+                number: recorded,
+                attribution: Attribution { operator: Default::default(), at_unix_ms },
+                action: AuditAction::Noted { kind: kind.into(), what: "".into() },
+                recorded: Some(Timestamp(recorded)),
+                approval: None,
+            });
+        }
+        assert_eq!((duties.verify_ms, duties.verify_failed), (Some(20), true));
     }
 
     #[tokio::test(start_paused = true)]
