@@ -33,7 +33,7 @@ scripts![
 ];
 
 /// Settles a transfer, and then so many more that no log or dedup window has it.
-fn make_history(world: &mut World) -> Transfer {
+pub(super) fn make_history(world: &mut World) -> Transfer {
     world.setup.tuning.replication.retain_absent_bytes = 500;
     world.setup.tuning.checkpoint_after_bytes = 500;
     world.restart(ALL);
@@ -50,7 +50,7 @@ fn allow_two_partial_copies_in_a_site(world: &mut World) {
 }
 
 /// Restarts the nodes on empty disks, which fill no gap until `let_backfill_go_on`.
-fn wipe(world: &mut World, nodes: Nodes) {
+pub(super) fn wipe(world: &mut World, nodes: Nodes) {
     for node in (nodes & world.setup.nodes).iter() {
         world.swap_disk(node, BadDisk::Empty);
         world.machine_mut(node).disk.backfill_stalled_until = Time::MAX;

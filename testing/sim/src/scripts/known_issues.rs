@@ -40,6 +40,7 @@ macro_rules! known_issues {
 }
 
 known_issues![
+    wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
     power_fails_after_a_recovery_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
     reverted_voter_meets_only_peers_that_it_never_answered_since: ProductionRoles => "without the committed entry",
@@ -156,4 +157,15 @@ fn power_fails_after_a_recovery_and_the_witness_loses_its_last_writes(world: &mu
     recover_without_risk(world, Nodes::default());
     world.await_that("both sites serve", World::is_normal);
     power_fails_and_the_witness_loses_its_last_writes(world);
+}
+
+/// A site's first empty replica votes as soon as it has the state and the log.
+fn wiped_node_copies_the_old_history_before_it_votes(world: &mut World) {
+    super::backfill::make_history(world);
+    super::backfill::wipe(world, A1);
+    world.expect("a1 has caught up", |world| world.view(A1.id()).has_caught_up());
+    crate::failure::check!(
+        !world.disk(A1).lacks_history(),
+        "a1 has caught up without the old history"
+    );
 }
