@@ -29,11 +29,11 @@ pub enum Intent {
 pub struct IntentKey(#[serde(with = "postcard::fixint::le")] u64);
 
 impl Intent {
-    /// A member's own block has no ID, and may succeed after it was refused. An account's number is taken for good.
-    pub fn has_final_outcome(&self) -> bool {
+    /// Whether it may contradict an answer. A member's own block has no final refusal, and moves nothing.
+    pub fn needs_its_answer(&self) -> bool {
         match self {
             Self::Payment(_) | Self::Change(..) | Self::OwnOpening(_) | Self::Opening(_) => true,
-            Self::OwnBlock(_) => false,
+            Self::OwnBlock(block) => block.revision.is_multiple_of(2),
         }
     }
 

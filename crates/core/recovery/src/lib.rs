@@ -32,7 +32,7 @@ mod survivor;
 mod tests;
 mod up_to_date;
 
-pub use doubt::Doubt;
+pub use doubt::{Doubt, Said};
 pub use epochs::Epochs;
 pub use fallback::Fallback;
 pub use plan::{Operator, Plan, Refusal, Roster};

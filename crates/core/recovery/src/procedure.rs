@@ -26,11 +26,12 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{Answers, Intent, IntentKey, Told};
+use ledger::{Answers, Intent, IntentKey};
 use replication::offline::DiskSummary;
 use replication::{GroupId, Location, Machine};
 use uuid::Uuid;
 
+use crate::doubt::{Said, binding_answers};
 use crate::plan::{check_damaged_plans, check_ledgers, check_numbers_of_witness};
 use crate::{Folder, Folders, Plan, Refusal, Risk, Roster, Step};
 
@@ -50,9 +51,9 @@ pub trait Machines {
     fn announces_a_loss(&self) -> bool {
         false
     }
-    /// The final answer to a request in [`Plan::in_doubt`], if its sender had one.
-    fn told(&self, _key: IntentKey, _request: &Intent) -> Option<Told> {
-        None
+    /// What the sender of a request in [`Plan::in_doubt`] says.
+    fn said(&self, _key: IntentKey, _request: &Intent) -> Said {
+        Said::Unknown
     }
     /// A random ID that is greater than `after`.
     fn new_ledger_id(&mut self, after: Uuid) -> Uuid;
@@ -161,8 +162,7 @@ fn make_plan<M: Machines>(
     let requests =
         listed.into_values().flat_map(|it| it.requests).map(|it| (it.key(sites_key.0), it));
     let in_doubt = Vec::from_iter(requests.filter(|&(key, _)| seen.insert(key)));
-    let answer = |(key, request): &(IntentKey, Intent)| Some((*key, machines.told(*key, request)?));
-    let mut plan = plan_with(in_doubt.iter().filter_map(answer).collect())?;
+    let mut plan = plan_with(binding_answers(&in_doubt, |key, it| machines.said(key, it)))?;
     plan.in_doubt = in_doubt;
     Ok(plan)
 }

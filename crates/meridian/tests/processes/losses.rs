@@ -12,7 +12,7 @@ use replication::disk::{Entry, LogWrite};
 use serde_json::{Value, json};
 use store::offline;
 
-use crate::harness::{TestDir, until};
+use crate::harness::{TestDir, https, until};
 use crate::recovery::{
     ask, await_a_wait_for, await_the_usual_voters, balance, contents, lab, pay, rejoin, start_lab,
     was_settled,
@@ -295,17 +295,7 @@ fn lose_the_only_record_of_a_decline(terms: &str) -> TestDir {
     assert_eq!(pay(&dir, CREDIT, [6, 7], 50)["outcome"], "settled");
     lab(&dir, &["kill all", "wipe witness"]);
 
-    // No test can cut a link at that very moment, so this writes the entry that site A would have.
     let cluster = dir.cluster();
-    let log_of =
-        |node| offline::read(&cluster.node(node).unwrap().data).unwrap().log.groups.remove(0);
-    let decoded = |entries: &[Entry]| -> Vec<_> {
-        entries
-            .iter()
-            .filter(|it| !it.data.is_empty())
-            .map(|it| node::entry::decode(&it.data, it.term, &[]))
-            .collect()
-    };
     let has_id = |id| {
         move |it: &ledger::Command| {
             it.payment().is_some_and(|it| it.widened().step.payment.id.0 == id)
@@ -313,7 +303,7 @@ fn lose_the_only_record_of_a_decline(terms: &str) -> TestDir {
     };
     let at_b = ["b1", "b2"]
         .into_iter()
-        .flat_map(|node| decoded(&log_of(node).entries))
+        .flat_map(|node| decoded(&log_of(&cluster, node).entries))
         .flat_map(|it| it.commands);
     let mut commands =
         Vec::from([INVOICE, CREDIT].map(|id| at_b.clone().find(has_id(id)).unwrap()));
@@ -322,7 +312,22 @@ fn lose_the_only_record_of_a_decline(terms: &str) -> TestDir {
     let ledger::StepRequest { origin, absent_below, .. } = commands[0].payment().unwrap().widened();
     let reservation = ledger::Request { transfer, origin, absent_below };
     commands.push(ledger::Command::Transfer(reservation));
-    let logs = ["a1", "a2", "a3"].into_iter().map(|node| (node, log_of(node)));
+    log_in_site_a(&cluster, commands);
+    dir
+}
+
+fn log_of(cluster: &Cluster, node: &str) -> replication::disk::StoredGroup {
+    offline::read(&cluster.node(node).unwrap().data).unwrap().log.groups.remove(0)
+}
+
+fn decoded(entries: &[Entry]) -> Vec<ledger::Entry> {
+    let entries = entries.iter().filter(|it| !it.data.is_empty());
+    entries.map(|it| node::entry::decode(&it.data, it.term, &[])).collect()
+}
+
+/// No test can cut a link at the very moment, so this writes the entry that site A would have.
+fn log_in_site_a(cluster: &Cluster, commands: Vec<ledger::Command>) {
+    let logs = ["a1", "a2", "a3"].into_iter().map(|node| (node, log_of(cluster, node)));
     let (leader, mut log) =
         logs.max_by_key(|(_, log)| log.entries.last().map(|it| (it.term, it.index))).unwrap();
     let epoch = decoded(&log.entries).last().unwrap().epoch.next();
@@ -337,7 +342,6 @@ fn lose_the_only_record_of_a_decline(terms: &str) -> TestDir {
     });
     let write = LogWrite { node_state: None, groups: vec![log.into_write()] };
     offline::Claim::new(&cluster.node(leader).unwrap().data).unwrap().write_log(write).unwrap();
-    dir
 }
 
 const WITHOUT_B: &str =
@@ -396,5 +400,39 @@ fn a_recovery_that_is_told_not_to_wait_lists_the_declined_transfer_that_it_pays(
         let list = fs::read_to_string(list).unwrap();
         assert!(list.starts_with("id,debit,") && list.lines().count() == 3, "{list}");
         assert!(doubtful.iter().all(|row| list.contains(&format!("\n{row},0,"))), "{list}");
+    }
+}
+
+#[test]
+fn an_unanswered_opening_does_not_take_the_number_that_a_lost_site_gave_to_another_member() {
+    for logged in [&[3][..], &[3, 2]] {
+        let dir = start_lab(1);
+        let operator = |request, body| {
+            https(&dir.cluster(), service::Caller::Operator, "a1", request, &body).unwrap()
+        };
+        for member in logged {
+            let id = uuid::Uuid::new_v4();
+            let quota = json!({ "id": id, "action": "set_quota", "member": member, "quota": 9 });
+            assert_eq!(operator("POST /v1/changes", quota).0, 200);
+        }
+        dir.succeed("verify --cluster lab.json --wait 60");
+        lab(&dir, &["pause all", "kill all", "wipe witness"]);
+        let opening = |&member: &u64| {
+            let (member, account) = (member.try_into().unwrap(), 7777.try_into().unwrap());
+            ledger::Command::OpenOwn(ledger::CallRef(0), ledger::OwnOpening { member, account })
+        };
+        log_in_site_a(&dir.cluster(), logged.iter().map(opening).collect());
+
+        let (_, report) = dir.spawn(WITHOUT_B).finish();
+        let file = dir.path().join(report["questions"].as_str().unwrap());
+        let answer = |row: &str| {
+            let told = if row.contains("member 2") { ",opened," } else { ",nothing," };
+            row.replacen(",,", told, 1) + "\n"
+        };
+        let answers = String::from_iter(fs::read_to_string(file).unwrap().lines().map(answer));
+        fs::write(dir.path().join("told.csv"), answers).unwrap();
+        dir.succeed(&format!("{WITHOUT_B} --answers told.csv"));
+        let (_, account) = operator("GET /v1/accounts/7777", Value::Null);
+        assert_eq!(account["member"], json!(logged.get(1)), "{account}");
     }
 }

@@ -305,17 +305,19 @@ impl Machines for Command<'_, '_> {
     }
 
     /// The operator asks the members, who know what the old ledger has decided.
-    fn told(&self, _: ledger::IntentKey, request: &ledger::Intent) -> Option<ledger::Told> {
+    fn said(&self, _: ledger::IntentKey, request: &ledger::Intent) -> recovery::Said {
         let (ledger::Intent::Payment(step), false) = (*request, self.attempt.asks_no_senders)
         else {
-            return None;
+            return recovery::Said::Unknown;
         };
         let id = step.payment.id;
         let reference = self.world.invariants.reference(self.world.setup.placement.of_id(id));
         let plain = reference.decision(id).map(|(_, it)| ledger::StepDecision::from(it));
         let mut decisions = reference.steps(id).map(|(_, it)| it).chain(plain);
-        let found = decisions.find(|it| it.step.key() == step.key())?;
-        Some(if found.step == step {
+        let Some(found) = decisions.find(|it| it.step.key() == step.key()) else {
+            return recovery::Said::Nothing;
+        };
+        recovery::Said::Told(if found.step == step {
             ledger::Told::of(found.outcome)
         } else {
             ledger::Told::Preempted

@@ -18,7 +18,9 @@ use std::collections::BTreeMap;
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, AccountId, AccountStatus, MemberId, OwnChange, Partition, Rules};
+use crate::{
+    Account, AccountId, AccountStatus, Intent, MemberId, OwnChange, Partition, Rules, Told,
+};
 
 /// Blocks the account if `revision` is odd, and unblocks it otherwise.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -129,11 +131,13 @@ impl Partition {
         let Some(&before) = self.accounts.get(account).filter(|row| row.member == member) else {
             return self.why_not_own(account);
         };
+        let is_left_out = self.rules() > Rules::V5
+            && !self.answers.allow(|| Intent::OwnBlock(request), Told::Succeeded);
         let blocks = &mut self.state.payments.blocks;
         let last = blocks.accounts.get(&account).copied().unwrap_or_default();
         if revision == last.revision {
             return OwnChange::AlreadyMade;
-        } else if revision.checked_sub(1) != Some(last.revision) {
+        } else if is_left_out || revision.checked_sub(1) != Some(last.revision) {
             return OwnChange::Stale(last.revision);
         } else if before.status == AccountStatus::Closed {
             return OwnChange::AccountClosed;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use meridian_ledger::{
-    AdminAction, Answers, CallRef, Change, Command, Event, Intent, Opening, OwnOpening, Told,
+    AdminAction, Answers, CallRef, Change, Command, Event, Intent, Opening, OwnBlock, OwnOpening,
+    Told,
 };
 
 use crate::bank::{ADMIN, Bank, account, opening, transfer};
@@ -65,7 +66,13 @@ fn execute(bank: &mut Bank, told: &[Option<Told>]) -> Vec<Option<Told>> {
             let home = bank.replica(bank.partition_of(account.get())).partition();
             home.account(account).map(|_| Told::Succeeded)
         }
-        _ => bank.refusal(1).map(|it| it.map_or(Told::Succeeded, |_| Told::Declined)),
+        Intent::OwnBlock(OwnBlock { account, revision, .. }) => {
+            let home = bank.replica(bank.partition_of(account.get())).partition();
+            (home.block_revision(account) == revision).then_some(Told::Succeeded)
+        }
+        Intent::Change(..) => {
+            bank.refusal(1).map(|it| it.map_or(Told::Succeeded, |_| Told::Declined))
+        }
     };
     requests.into_iter().map(outcome).collect()
 }
@@ -131,6 +138,18 @@ fn an_opening_that_found_its_number_taken_does_not_take_it() {
                 true => bank.queue(ADMIN, Command::OpenOwn(CallRef(0), own)),
                 false => bank.queue(bank.partition_of(77), opening(77, 5_000, 0)),
             }
+            assert_eq!(execute(&mut bank, &[told]), [outcome]);
+        }
+    }
+}
+
+#[test]
+fn an_unblock_that_is_left_out_lifts_no_block() {
+    for (told, outcome) in [(None, Some(Told::Succeeded)), (Some(Told::Preempted), None)] {
+        let mut bank = bank();
+        for (revision, told, outcome) in [(1, None, Some(Told::Succeeded)), (2, told, outcome)] {
+            let block = OwnBlock { member: 1.try_into().unwrap(), account: account(1), revision };
+            bank.queue(bank.partition_of(1), Command::BlockOwn(CallRef(0), block));
             assert_eq!(execute(&mut bank, &[told]), [outcome]);
         }
     }

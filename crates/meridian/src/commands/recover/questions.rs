@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use client::{Cell, CsvFile, Holds};
 use config::Cluster;
 use ledger::{Intent, IntentKey, StepAction, Told};
-use recovery::Plan;
+use recovery::{Plan, Said};
 use wire::Problem;
 
 use super::doubtful::{COLUMNS, cells};
@@ -49,9 +49,10 @@ impl Answers {
         }
     }
 
-    pub fn told(&self, key: IntentKey, request: &Intent) -> Option<Told> {
-        let (word, _) = self.0.get(&key)?;
-        final_answers(request).iter().find(|it| it.0 == word).map(|it| it.1)
+    pub fn said(&self, key: IntentKey, request: &Intent) -> Said {
+        let Some((word, _)) = self.0.get(&key) else { return Said::Unknown };
+        let answer = final_answers(request).iter().find(|it| it.0 == word);
+        answer.map_or(Said::Nothing, |it| Said::Told(it.1))
     }
 
     pub fn missing<'a>(&self, plan: &'a Plan) -> impl Iterator<Item = &'a (IntentKey, Intent)> {
@@ -84,7 +85,7 @@ fn check_size(bytes_of_notes: usize) -> Result<()> {
     const BYTES_OF_AN_ANSWER: usize = 9;
     ensure!(
         bytes_of_notes <= BYTES_MAX,
-        "the ledger cannot store so many answers; write `nothing` for {} of those that took effect",
+        "the ledger cannot store so many answers; write `nothing` for {} of the payments that took effect",
         (bytes_of_notes - BYTES_MAX).div_ceil(BYTES_OF_AN_ANSWER)
     );
     Ok(())
@@ -98,9 +99,7 @@ fn parse([key, told]: [Cell; 2]) -> Result<(IntentKey, String), Problem> {
 
 /// What may be written about the request.
 fn words(request: &Intent) -> Vec<&'static str> {
-    // No refusal of an opening is stored, so this word binds nothing. An import's would swell the topology.
-    let opened = matches!(request, Intent::Opening(_) | Intent::OwnOpening(_)).then_some("opened");
-    final_answers(request).iter().map(|it| it.0).chain(opened).chain(["nothing"]).collect()
+    final_answers(request).iter().map(|it| it.0).chain(["nothing"]).collect()
 }
 
 fn final_answers(request: &Intent) -> &'static [(&'static str, Told)] {
@@ -108,14 +107,15 @@ fn final_answers(request: &Intent) -> &'static [(&'static str, Told)] {
     const DECLINED: (&str, Told) = ("declined", Told::Declined);
     const EXPIRED: (&str, Told) = ("expired", Told::Preempted);
     const CONFLICT: (&str, Told) = ("conflict", Told::Preempted);
+    const OPENED: (&str, Told) = ("opened", Told::Succeeded);
     let step = match request {
         Intent::Payment(step) => step,
         Intent::Change(..) => {
             return &[("done", Told::Succeeded), ("refused", Told::Declined), CONFLICT];
         }
-        Intent::Opening(_) => return &[CONFLICT],
-        Intent::OwnOpening(_) => return &[("account_taken", Told::Preempted)],
-        Intent::OwnBlock(_) => return &[],
+        Intent::Opening(_) => return &[OPENED, CONFLICT],
+        Intent::OwnOpening(_) => return &[OPENED, ("account_taken", Told::Preempted)],
+        Intent::OwnBlock(_) => return &[("unblocked", Told::Succeeded)],
     };
     match step.action {
         StepAction::Pay(_) | StepAction::Return { .. } => &[SETTLED, DECLINED, CONFLICT],
