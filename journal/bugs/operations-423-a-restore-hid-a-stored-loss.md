@@ -1,6 +1,6 @@
 # operations-423: A restore dropped the finding of a lost history
 
-**Status:** Fixed for backups that are taken after the finding. An earlier one cannot know of it.
+**Status:** Fixed, unless every record of the finding is lost.
 
 **Found by:** A model acting as a tester of [replication-114](replication-114-emptying-a-node-hides-the-transfers-that-it-held.md)'s fix, on real processes.
 
@@ -13,8 +13,13 @@ Only a recovery read the finding.
 ## Fix
 The manifest records whether any node's status told of a loss. A restore of such a backup gives `loss: unknown`.
 
-## Test
-`a_restore_announces_the_loss_that_its_backup_followed`.
+An earlier backup cannot know of the finding, so a restore also looks at the later backups in the directory, and at its own host's record. `meridian status` writes that when it shows the finding, and `recover` when it announces any loss.
+
+That leaves a host that never saw the finding, with no later backup. A restore runs only once the old nodes are silent, so all its inputs are then those of a ledger that lost nothing.
+Only announcing an unknown loss after every restore would cover that, and would take `resend_since` from every member.
+
+## Tests
+`a_restore_announces_the_loss_that_its_backup_followed`, and `a_restore_announces_a_loss_that_was_found_after_its_backup`, which failed without the second part. Both use real processes.
 
 ## Cost
-The manifest has one more field in that case, and the same bytes otherwise.
+The manifest has one more field in that case, and the same bytes otherwise. `status` may write one small file.

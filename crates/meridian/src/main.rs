@@ -12,7 +12,6 @@ mod cores;
 mod documents;
 mod help;
 mod labs;
-mod last_backup;
 mod memory;
 mod policy;
 mod progress;

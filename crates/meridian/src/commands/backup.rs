@@ -229,7 +229,7 @@ fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>)
     let report = which.if_sound(directory, file, |checked, _| {
         let (mut json, mut text) = describe(&checked);
         if let Some(Ok(cluster)) = file.map(Cluster::load) {
-            is_outdated = crate::last_backup::is_after(&cluster, &checked)?;
+            is_outdated = backup::host_records::has_later_backup(&cluster, &checked)?;
             json["later_backup_taken"] = is_outdated.into();
             text.extend(is_outdated.then_some("This host has taken a later backup.\n"));
         }
@@ -258,7 +258,7 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
         backup::take(&cluster, &BackupDirectory::new(&to), options, SystemTime::now(), &|line| {
             progress.show(line)
         })?;
-    if let Err(error) = crate::last_backup::record(&cluster, cut) {
+    if let Err(error) = backup::host_records::record_backup(&cluster, cut) {
         remark(format!("warning: a recovery from this host will not know of this backup: {error}"));
     }
     let (seconds, mut json) = (started.elapsed().as_millis() as f64 / 1e3, summary(&manifest));

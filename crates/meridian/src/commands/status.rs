@@ -41,6 +41,13 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     let (status, survey) =
         block_on(async { tokio::join!(client::status(&cluster, caller), survey) })?;
     let status = status?;
+    if caller == Caller::Operator
+        && let Err(error) = backup::host_records::note_status(&cluster, &status)
+    {
+        crate::report::remark(format!(
+            "warning: a restore from this host will not know of the loss: {error}"
+        ));
+    }
     let answered = !status.seen_by.is_empty();
     let mut lines = vec![headline(&status)];
     lines.extend(status.waiting_for.iter().map(|what| format!("  waiting for {what}")));

@@ -147,6 +147,31 @@ fn a_restore_announces_the_loss_that_its_backup_followed() {
 }
 
 #[test]
+fn a_restore_announces_a_loss_that_was_found_after_its_backup() {
+    let dir = lose_an_invoice_on_all_disks_but_one();
+    resume_without_the_disk_of_a3(&dir);
+    let take =
+        || until(|| dir.spawn("backup take --to backups --cluster lab.json").finish().0 == Some(0));
+    take();
+    lab(&dir, &["start a3"]);
+    until(|| ask(&dir, "status")["waiting_for"].to_string().contains("are LOST from the ledger"));
+    take();
+    lab(&dir, &["kill all"]);
+    let loss_after = |options: &str| {
+        let (stopped, to) = (ALL_BUT_A3.join(","), crate::backups::ELSEWHERE);
+        let restore = format!("restore --from backups --backup 1 --stopped a3,{stopped} {to}");
+        let report = dir.succeed(&format!("{restore} {options}"));
+        let restored = Cluster::load(report["restored"]["cluster"].as_str().unwrap().as_ref());
+        let restored = restored.unwrap();
+        fs::remove_dir_all(restored.directory()).unwrap();
+        restored.predecessor.unwrap().loss
+    };
+    assert_eq!(loss_after("--new-authority --any-signer"), config::Loss::Unknown);
+    fs::remove_dir_all(dir.path().join("backups/000002")).unwrap();
+    assert_eq!(loss_after("--succeeds lab.json"), config::Loss::Unknown);
+}
+
+#[test]
 fn the_procedure_for_two_histories_ends_with_a_new_ledger_id() {
     let dir = lose_an_invoice_on_all_disks_but_one();
     resume_without_the_disk_of_a3(&dir);

@@ -289,6 +289,24 @@ fn a_restore_does_not_take_an_older_backup_because_the_newest_was_deleted() {
     dir.succeed(&format!("{restore} --backup 1"));
 }
 
+#[test]
+fn a_host_remembers_its_last_backup_through_a_recovery_and_a_restore() {
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    dir.succeed(TAKE);
+    lab(&dir, &["kill all"]);
+    yes(&dir, "recover --lost a1 --yes --timeout 60");
+    lab(&dir, &["kill all"]);
+    fs::remove_dir_all(dir.path().join("backups/000002")).unwrap();
+    let stopped = "--stopped a1,a2,a3,b1,b2,b3,witness";
+    let restore = format!("restore --from backups --succeeds lab.json {stopped} {ELSEWHERE}");
+    dir.refuse(&restore, "has taken a later backup");
+    let report = dir.succeed(&format!("{restore} --backup 1"));
+    let file = report["restored"]["cluster"].as_str().unwrap();
+    let left = dir.succeed(&format!("backup check backups --cluster {file}"));
+    assert_eq!(left["later_backup_taken"], true);
+}
+
 /// Follows step 3 of docs/ledger-change.md.
 #[test]
 fn a_return_that_was_given_up_can_be_used_up_after_a_restore() {

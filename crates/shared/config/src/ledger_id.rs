@@ -84,6 +84,15 @@ impl Loss {
         Self::Since(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
     }
 
+    /// The least loss that includes both.
+    pub fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Nothing, loss) | (loss, Self::Nothing) => loss,
+            (Self::Since(one), Self::Since(other)) => Self::Since(one.min(other)),
+            _ => Self::Unknown,
+        }
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Nothing => "nothing",
