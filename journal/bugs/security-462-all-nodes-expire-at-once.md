@@ -1,6 +1,6 @@
 # security-462: Every node's certificate expired in the same second
 
-**Status:** Fixed, until site B's last node is replaced ([security-514](security-514-a-replacement-ends-the-early-expiry.md)).
+**Status:** Fixed, also for a replacement of site B's last node ([security-514](security-514-a-replacement-ends-the-early-expiry.md)).
 
 **Found by:** A model that listed what the journal admits, in security-10.
 

@@ -1,6 +1,6 @@
 # security-463: A revocation by name misses the certificates of an abandoned successor
 
-**Status:** Partly fixed. The keys that a restore makes for nodes are refused, until a recovery ([security-513](security-513-a-recovery-admits-an-abandoned-restores-keys.md)).
+**Status:** Partly fixed. The keys that a restore makes for nodes are refused, also after a recovery ([security-513](security-513-a-recovery-admits-an-abandoned-restores-keys.md)).
 
 **Found by:** A model that listed what the manual admits.
 

@@ -1,20 +1,23 @@
 # security-513: A recovery makes the nodes' keys of an abandoned restore valid again
 
-**Status:** Open. No fix was tried.
+**Status:** Fixed.
 
 **Found by:** A model acting as a tester of the fix of [security-463](security-463-keys-of-an-abandoned-restore.md). Before that fix, the keys were always valid.
 
-## How it shows
+## How it showed
 A restore is abandoned, and the old ledger later goes through a recovery. A node with one of the restore's keys then joined, and settled a transfer.
 
 ## Cause
 Nodes refuse a key whose generation is beyond their ledger's. The recovery's ID is above the restore's, so those keys no longer look later, and no earlier range covers them.
 
-## Why it stays
-A recovery would have to keep refusing the generations between the old ledger's last and its own first. A range has no lower end, and the survivors' certificates lie below that gap.
-So it needs a new stored record, which every later recovery carries on. A mistake in it would shut out the survivors.
+## Fix
+A recovery adds the old and the new ledger ID to `recoveries` in each cluster file. No ledger took over between the two, so nodes go on refusing the generations in that gap.
+Each pair is true by itself, so a file that lacks one shuts nobody out. A plain list of earlier IDs would, if it had missed a ledger.
 
-Revoke an abandoned restore's certificates with `--serial`, as docs/security.md says.
+`machines refresh` learns the pair only after a recovery that lost nothing. After any other, a machine that is packed on a refreshed host lacks it, unless the cluster file was copied there.
 
 ## Tests
-`the_keys_of_an_abandoned_restore_are_still_refused_after_a_recovery` is expected to fail. It checks the nodes' rule, and runs no recovery.
+`the_keys_of_an_abandoned_restore_are_still_refused_after_a_recovery` was expected to fail. `the_keys_of_a_restore_that_was_abandoned_are_no_peers_of_the_ledger_that_goes_on` now runs a recovery too, on real processes, and failed without the fix.
+
+## Cost
+One line in the cluster file for each recovery. Earlier releases ignore it.

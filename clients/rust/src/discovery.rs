@@ -43,6 +43,7 @@ pub async fn discover(
         origin: None,
         begins_with_two_person: None,
         keeps_two_person: false,
+        recoveries: Default::default(),
         partitions: NonZeroU16::MIN,
         ca,
         ca_key: PathBuf::new(),

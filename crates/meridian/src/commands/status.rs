@@ -1,6 +1,6 @@
 //! `meridian status`
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use client::CertificateSurvey;
 use service::{Caller, CatchUp, DrainState, Mode, NodeStatus, Status};
@@ -8,9 +8,6 @@ use service::{Caller, CatchUp, DrainState, Mode, NodeStatus, Status};
 use crate::arguments::{CallerArgs, ClusterArgs};
 use crate::report::Report;
 use crate::runtime::block_on;
-
-/// The same notice as the alert `MeridianCertificateExpiring` gives.
-const EXPIRY_NOTICE: Duration = Duration::from_secs(60 * 24 * 3600);
 
 const AFTER_HELP: &str = "\
 Example:
@@ -69,7 +66,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
 }
 
 fn expiry_warnings(survey: &CertificateSurvey) -> impl Iterator<Item = String> {
-    let expiring = survey.nodes().filter(|(_, it)| it.expires < SystemTime::now() + EXPIRY_NOTICE);
+    let expiring = survey.nodes().filter(|(_, it)| it.expires < SystemTime::now() + config::EXPIRY_NOTICE);
     expiring.map(|(name, certificate)| {
         format!(
             "  warning: the certificate of {name} expires on {}, which shuts it out; run `meridian \

@@ -157,10 +157,17 @@ fn the_keys_of_a_restore_that_was_abandoned_are_no_peers_of_the_ledger_that_goes
         (node.cert, node.key) = (dir.path().join("new/cert"), dir.path().join("new/key"));
     }
     abandoned.issue(&[Identity::Node("a3".into())].into(), None).unwrap();
-    let exchange =
-        |keys| Impostor::connect(keys, "a3", "b3", GOSSIP)?.introduce(Topology::clone, &json!({}));
+    let exchange = |keys: &Cluster| {
+        Impostor::connect(keys, "a3", "b3", GOSSIP)?.introduce(Topology::clone, &json!({}))
+    };
     persist(|| exchange(&cluster));
     assert!(exchange(&abandoned).is_err(), "b3 has taken that key for a3's");
+
+    dir.succeed("lab kill all --dir .");
+    dir.succeed("recover --lost a1 --yes --timeout 60 --cluster lab.json");
+    persist(|| exchange(&dir.cluster()));
+    let abandoned = Cluster { nodes: abandoned.nodes, ..dir.cluster() };
+    assert!(exchange(&abandoned).is_err(), "the recovery has made that key valid again");
 }
 
 /// The thief has kept the machine that was a1, which is the first that b3 asks.

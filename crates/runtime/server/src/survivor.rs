@@ -239,6 +239,7 @@ pub fn adopt(cluster: &mut Cluster, plan: &Plan) {
         .map_or(Loss::Nothing, |risk| risk.since.map_or(Loss::Unknown, Loss::Since));
     (cluster.id, cluster.predecessor) =
         (plan.ledger, Some(Predecessor { ledger: plan.old_ledger, loss }));
+    cluster.recoveries.insert(plan.old_ledger, plan.ledger);
     cluster.origin = cluster.origin.filter(|&origin| origin == Origin::Rehearsal);
 }
 

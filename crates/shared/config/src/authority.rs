@@ -22,10 +22,10 @@ const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
 const CALLER_DAYS: u16 = 5 * 365;
 /// The default lifetime of a node's certificate. Clients know of no revocation, so only its expiry
 /// stops the thief of a node's key from posing as that node to them.
-const NODE_DAYS: u16 = 365;
-/// That of one node which the ledger can do without. If every warning goes unread, the first
+pub(crate) const NODE_DAYS: u16 = 365;
+/// One node that the ledger can do without gets this many fewer. If every warning goes unread, the first
 /// sign is then one node that is down, and not a ledger that has stopped.
-pub(crate) const FIRST_NODE_TO_EXPIRE_DAYS: u16 = NODE_DAYS - 10;
+pub(crate) const EXPIRY_LEAD_DAYS: u16 = 10;
 /// Certificates are backdated by this much, so that they are valid immediately even on a machine
 /// whose clock is behind.
 const BACKDATING: Duration = Duration::days(1);

@@ -85,6 +85,7 @@ impl Cluster {
             origin: None,
             begins_with_two_person: None,
             keeps_two_person: false,
+            recoveries: Default::default(),
             partitions,
             ca: beside("ca.pem"),
             ca_key: beside("authority").join("ca.key"),

@@ -29,6 +29,10 @@ pub struct Cluster {
     /// Present if this ledger was recovered or restored from another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<Predecessor>,
+    /// For each earlier ledger that was recovered, the one that it became. Any other ledger whose ID lies
+    /// between the two was abandoned.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub recoveries: BTreeMap<Uuid, Uuid>,
     /// Present if `meridian restore` made this ledger, and in every successor of a rehearsal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<Origin>,

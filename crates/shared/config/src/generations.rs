@@ -10,6 +10,8 @@
 //! one that escapes the next revocation. A restore or a recovery may lose revocations, so each ledger's
 //! generations begin above those of the ledgers before it.
 
+use std::collections::BTreeMap;
+
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
@@ -67,7 +69,7 @@ impl Generations {
 
     /// Whether this certificate was issued for a later ledger, since none of the holder's known revocations
     /// leads to its generation. A recovery's witness and its replacements stay within the margin.
-    pub fn is_of_later_ledger(&self, certificate: &Certificate) -> bool {
+    fn is_of_later_ledger(&self, certificate: &Certificate) -> bool {
         let Certificate { identity, serial, .. } = certificate;
         serial.is_of(identity) && serial.generation() > self.of(identity) + 2 * GENERATIONS_PER_MS
     }
@@ -93,6 +95,23 @@ impl Policy {
     /// The revocations by name.
     pub fn ranges(&self) -> impl Iterator<Item = Serial> {
         self.revoked.keys().copied().filter(|it| it.is_range())
+    }
+
+    /// Whether the certificate was issued for a ledger that never took over: one after `ledger`, or one that
+    /// any of [these recoveries](crate::Cluster::recoveries) has passed over.
+    pub fn is_of_abandoned_ledger(
+        &self,
+        certificate: &Certificate,
+        ledger: Uuid,
+        recoveries: &BTreeMap<Uuid, Uuid>,
+    ) -> bool {
+        let ended = recoveries.iter().filter(|(_, new)| **new <= ledger);
+        let ended = ended.map(|(&old, &new)| (old, Generations::new(new, []).first));
+        ended.chain([(ledger, u64::MAX)]).any(|(ledger, end)| {
+            let ranges = self.ranges().filter(|it| it.generation() < end);
+            certificate.serial.generation() < end
+                && Generations::new(ledger, ranges).is_of_later_ledger(certificate)
+        })
     }
 
     /// Whether each range among these ends at a generation, and leaves room for a replacement. One

@@ -8,16 +8,20 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use ledger::{MemberId, OperatorName};
 use serde::{Deserialize, Serialize};
 use service::Roles;
+use time::OffsetDateTime;
 
-use crate::authority::{Authority, FIRST_NODE_TO_EXPIRE_DAYS, Issued};
+use crate::authority::{Authority, EXPIRY_LEAD_DAYS, Issued, NODE_DAYS};
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace, replace_unsynced};
 use crate::node::check_layout;
-use crate::{Cluster, Credentials, Error, Identity, NodePlan, Serial, Site};
+use crate::{
+    Certificate, Cluster, Credentials, EXPIRY_NOTICE, Error, Identity, NodePlan, Serial, Site,
+};
 
 /// The record, in `issued/`, that a new machine has been given its first certificate. A command that
 /// is run again finds it, and so does not revoke a certificate that the machine may have installed.
@@ -99,7 +103,9 @@ impl Cluster {
     /// certificate comes after the range among the arrival's predecessors.
     pub fn issue_to_new_machine(&mut self, name: &str, arrival: Arrival) -> Result<Arrival, Error> {
         self.record_ranges(arrival.predecessors.iter().copied())?;
-        self.issue(&BTreeSet::from([Identity::Node(name.to_owned())]), None)?;
+        let holder = Identity::Node(name.to_owned());
+        let days = self.days_to_expire_first(&holder, Duration::ZERO);
+        self.issue(&[holder].into(), days)?;
         let node = self.node(name)?;
         // Once the record exists, the certificate is not issued again.
         for path in [&node.key, &node.cert].into_iter().flat_map(|it| it.ancestors().take(2)) {
@@ -173,6 +179,22 @@ impl Cluster {
         File::open(self.directory()).and_then(|it| it.sync_all()).of_file("sync", self.directory())
     }
 
+    /// The lifetime of the one certificate that must expire before most others, unless this is another's. If
+    /// those end within `due`, they are about to be renewed, or have been on another host.
+    fn days_to_expire_first(&self, holder: &Identity, due: Duration) -> Option<u16> {
+        // With three machines in a site, this one is a learner in the site that does not lead.
+        let spare = self.nodes.iter().rfind(|it| it.site == Site::B);
+        let spare = spare.filter(|it| *holder == Identity::Node(it.name.clone()))?;
+        let others = self.nodes.iter().filter(|it| it.name != spare.name);
+        let others = others.filter_map(|it| Certificate::load(&it.cert).ok());
+        let mut left = Vec::from_iter(others.map(|it| it.expires - OffsetDateTime::now_utc()));
+        left.sort();
+        let usual = left.get(left.len() / 2).filter(|&&it| it > due);
+        let days = usual.and_then(|it| u16::try_from((it.whole_hours() + 12) / 24).ok());
+        let days = days.filter(|it| (EXPIRY_LEAD_DAYS + 1..NODE_DAYS).contains(it));
+        Some(days.unwrap_or(NODE_DAYS) - EXPIRY_LEAD_DAYS)
+    }
+
     pub(crate) fn issue_by(
         &self,
         authority: &Authority,
@@ -184,10 +206,7 @@ impl Cluster {
         } else {
             Vec::new()
         };
-        // With three machines in a site, this one is a learner in the site that does not lead.
-        let spare = self.nodes.iter().rfind(|it| it.site == Site::B);
-        let expires_first = spare.is_some_and(|it| *to == Identity::Node(it.name.clone()));
-        let days = days.or(expires_first.then_some(FIRST_NODE_TO_EXPIRE_DAYS));
+        let days = days.or_else(|| self.days_to_expire_first(to, EXPIRY_NOTICE));
         let (serial, Issued { cert, key }) = authority.issue(to, hosts, days)?;
         let files = self.files_of(to)?;
         self.record_issued(serial, &cert)?;

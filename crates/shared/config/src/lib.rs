@@ -78,3 +78,7 @@ pub use sightings::{Sighting, Sightings};
 pub use signature::{DocumentSigner, DocumentVerifier};
 pub use size::Size;
 pub use tls::anonymous_api_tls;
+
+/// How long before its expiry the warnings about a node's certificate begin. The alert
+/// `MeridianCertificateExpiring` gives the same notice.
+pub const EXPIRY_NOTICE: std::time::Duration = std::time::Duration::from_secs(60 * 24 * 3600);

@@ -384,34 +384,39 @@ fn keys_and_requests_work_as_people_save_them_or_the_error_names_the_cause() {
     }
 }
 
+#[test]
+fn one_certificate_still_expires_first_after_that_nodes_replacement() {
+    let (_directory, mut cluster) = create();
+    let nodes = cluster.nodes.iter().map(|it| Identity::Node(it.name.clone())).collect();
+    cluster.issue(&nodes, Some(100)).unwrap();
+    cluster.issue(&[Identity::Node("b3".into())].into(), None).unwrap();
+    let expiries = cluster.nodes.iter().map(|it| Certificate::load(&it.cert).unwrap().expires);
+    let mut expiries = Vec::from_iter(expiries);
+    expiries.sort();
+    assert!((expiries[1] - expiries[0]).whole_days() >= 7, "the other nodes all stop at once");
+}
+
+#[test]
+fn the_keys_of_an_abandoned_restore_are_still_refused_after_a_recovery() {
+    let (_directory, cluster) = create();
+    let after_ms = |ms: u128| uuid::Uuid::from_u128(cluster.id.as_u128() + (ms << 80));
+    let mut restored = Cluster { id: after_ms(1_000), ..cluster.clone() };
+    restored.issue(&[Identity::Node("a3".into())].into(), None).unwrap();
+    let key = Certificate::load(&restored.node("a3").unwrap().cert).unwrap();
+    let recoveries = [(cluster.id, after_ms(2_000)), (after_ms(2_000), after_ms(3_000))].into();
+    let policy = meridian_config::Policy::default();
+    for ledger in [0, 2_000, 3_000].map(after_ms) {
+        assert!(policy.is_of_abandoned_ledger(&key, ledger, &recoveries), "it is a peer's again");
+        Cluster { id: ledger, ..cluster.clone() }
+            .issue(&[Identity::Node("a2".into())].into(), None)
+            .unwrap();
+        let real = Certificate::load(&cluster.node("a2").unwrap().cert).unwrap();
+        assert!(!policy.is_of_abandoned_ledger(&real, after_ms(3_000), &recoveries));
+    }
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "the other nodes all stop at once")]
-    fn one_certificate_still_expires_first_after_that_nodes_replacement() {
-        let (_directory, mut cluster) = create();
-        let nodes = cluster.nodes.iter().map(|it| Identity::Node(it.name.clone())).collect();
-        cluster.issue(&nodes, Some(100)).unwrap();
-        cluster.issue(&[Identity::Node("b3".into())].into(), None).unwrap();
-        let expiries = cluster.nodes.iter().map(|it| Certificate::load(&it.cert).unwrap().expires);
-        let mut expiries = Vec::from_iter(expiries);
-        expiries.sort();
-        assert!((expiries[1] - expiries[0]).whole_days() >= 7, "the other nodes all stop at once");
-    }
-
-    #[test]
-    #[should_panic(expected = "the key is a peer's again")]
-    fn the_keys_of_an_abandoned_restore_are_still_refused_after_a_recovery() {
-        let (_directory, cluster) = create();
-        let after_ms = |ms: u128| uuid::Uuid::from_u128(cluster.id.as_u128() + (ms << 80));
-        let mut restored = Cluster { id: after_ms(1_000), ..cluster.clone() };
-        restored.issue(&[Identity::Node("a3".into())].into(), None).unwrap();
-        let key = Certificate::load(&restored.node("a3").unwrap().cert).unwrap();
-        let is_refused_by = |id| meridian_config::Generations::new(id, []).is_of_later_ledger(&key);
-        assert!(is_refused_by(cluster.id));
-        assert!(is_refused_by(after_ms(2_000)), "the key is a peer's again");
-    }
 
     /// The revocation is made at another admin host.
     #[test]

@@ -29,8 +29,8 @@ pub struct Issuing {
     /// its private key
     #[arg(long, value_name = "FILE.csr", conflicts_with = "nodes")]
     request: Option<PathBuf>,
-    /// How many days the certificates are valid for [default: 365 for a node, 355 for site B's last,
-    /// and otherwise 1825]
+    /// How many days the certificates are valid for [default: 365 for a node, at most 355 for site B's
+    /// last, and otherwise 1825]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     days: Option<u16>,
     #[command(flatten)]
