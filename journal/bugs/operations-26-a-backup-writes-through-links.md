@@ -22,6 +22,6 @@ Three more system calls for each file that is opened; not measured. Hard links a
 ## Review
 By reading, every write in `partial/` goes through the new check. A directory that is swapped at the right moment can still get an empty file created elsewhere, or a file named like `0.draft` renamed or deleted. Nothing is written into it.
 
-## An attempt at the rest
-[A patch](../experiments/backup-openat/relative-to-the-directory.patch) works relative to the open directory, and has a test that fails without it. The faulty disk does not see its `openat`,
-so `test_a_backup_that_is_run_again_after_a_failed_fsync_is_whole_on_the_disk` could no longer inject its error. The patch waits until the faulty disk can follow it.
+## The rest
+Every change in `partial/` is now made relative to the open directory. `no_file_is_made_elsewhere_while_the_subdirectory_is_swapped_for_a_link` fails without that.
+A first version made raw system calls, which the faulty disk could not see, and was undone. This one calls libc, and the faulty disk has learned `openat` and `renameat`.

@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::{DirBuilder, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use config::{DocumentSigner, Presence};
 use ledger::{BackupCut, PartitionId};
-use rustix::fs::{AtFlags, Mode, OFlags, fstat, statat};
+use nix::fcntl::{OFlag, openat, renameat};
+use nix::sys::stat::Mode;
+use nix::unistd::{UnlinkatFlags, unlinkat};
 
 use crate::{Manifest, Trust};
 
@@ -167,11 +170,11 @@ impl BackupDirectory {
         for snapshot in snapshots {
             let progress = partial.subdirectory.progress(snapshot.partition());
             for unneeded in [progress.with_extension("draft"), progress] {
-                let _ = std::fs::remove_file(unneeded);
+                discard(&unneeded);
             }
             write(&partial.subdirectory.snapshot(snapshot.partition()), &snapshot.to_bytes())?;
         }
-        let _ = std::fs::remove_file(partial.subdirectory.no_base());
+        discard(&partial.subdirectory.no_base());
         write(&partial.subdirectory.0.join(MANIFEST), manifest.encode(signer)?.as_bytes())?;
         fs_err::File::open(&partial.subdirectory.0)?.sync_all()?;
         fs_err::rename(&partial.subdirectory.0, self.subdirectory(manifest.number).0)?;
@@ -221,28 +224,57 @@ pub(crate) fn create(path: &Path) -> Result<fs_err::File> {
     Ok(file)
 }
 
-/// Opens or creates a file in `partial/`. Neither may be a link, because whoever can write to the backup
-/// directory could then have any of the operator's files overwritten.
+/// Opens or creates a file in `partial/`, unless it is a link.
 pub(crate) fn open_to_write(path: &Path) -> Result<fs_err::File> {
+    let flags = OFlag::O_WRONLY | OFlag::O_CREAT | OFlag::O_NOFOLLOW | OFlag::O_CLOEXEC;
+    let file =
+        in_partial(path, |held, name| openat(held, name, flags, Mode::from_bits_truncate(0o666)))?;
+    Ok(fs_err::File::from_parts(file.into(), path))
+}
+
+/// Gives a file in `partial/` the contents of its draft.
+pub(crate) fn adopt_draft(path: &Path) -> Result<()> {
+    in_partial(path, |held, name| renameat(held, &name.with_extension("draft"), held, name))
+}
+
+/// Deletes a file in `partial/` that does no harm if it stays.
+fn discard(path: &Path) {
+    _ = in_partial(path, |held, name| unlinkat(held, name, UnlinkatFlags::NoRemoveDir));
+}
+
+/// Every change in `partial/` is made relative to the open directory, which must not be a link. Whoever can
+/// write to the backup directory could otherwise have the operator's own files made, changed or deleted.
+/// The calls go through libc, where the faulty disk of the tests can follow them.
+fn in_partial<T>(path: &Path, change: impl FnOnce(&OwnedFd, &Path) -> nix::Result<T>) -> Result<T> {
     let (subdirectory, name) = path.parent().zip(path.file_name()).context("it has no name")?;
-    let open = || {
-        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let held = rustix::fs::open(subdirectory, flags, Mode::empty())?;
-        let no_link = OFlags::NOFOLLOW.bits() as i32;
-        let file = File::options()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .custom_flags(no_link)
-            .open(path)?;
-        // The subdirectory may have been swapped for a link since it was opened.
-        let (named, opened) = (statat(held, name, AtFlags::SYMLINK_NOFOLLOW)?, fstat(&file)?);
-        ensure!((named.st_dev, named.st_ino) == (opened.st_dev, opened.st_ino), "it has moved");
-        Ok(fs_err::File::from_parts(file, path))
-    };
-    open().with_context(|| {
+    let flags = OFlag::O_DIRECTORY | OFlag::O_NOFOLLOW | OFlag::O_CLOEXEC;
+    let held = nix::fcntl::open(subdirectory, flags, Mode::empty());
+    held.and_then(|held| change(&held, name.as_ref())).with_context(|| {
         let is_link = path.is_symlink() || subdirectory.is_symlink();
         let why = if is_link { " through a symbolic link; find out who made it" } else { "" };
         format!("cannot write {}{why}", path.display())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+
+    use super::*;
+
+    #[test]
+    fn no_file_is_made_elsewhere_while_the_subdirectory_is_swapped_for_a_link() {
+        let dir = tempfile::tempdir().unwrap();
+        let [partial, link, own] = ["partial", "link", "own"].map(|it| dir.path().join(it));
+        [&partial, &own].into_iter().try_for_each(std::fs::create_dir).unwrap();
+        std::os::unix::fs::symlink(&own, &link).unwrap();
+        std::thread::scope(|scope| {
+            let writer =
+                scope.spawn(|| (0..50_000).for_each(|_| drop(create(&partial.join("0.draft")))));
+            while !writer.is_finished() {
+                renameat_with(CWD, &partial, CWD, &link, RenameFlags::EXCHANGE).unwrap();
+            }
+        });
+        assert_eq!(std::fs::read_dir(own).unwrap().count(), 0, "a file was made elsewhere");
+    }
 }

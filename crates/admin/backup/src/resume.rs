@@ -11,7 +11,7 @@ use config::DocumentSigner;
 use ledger::{ArchiveDigest, ArchiveOffset, PartitionId};
 
 use crate::archive::Archive;
-use crate::directory::{Subdirectory, create};
+use crate::directory::{Subdirectory, adopt_draft, create};
 use crate::hash::{Sha256, from_hex, to_hex};
 
 const KIND: &str = "backup progress";
@@ -53,7 +53,7 @@ impl Copied {
         let path = subdirectory.progress(self.partition);
         let draft = path.with_extension("draft");
         create(&draft)?.write_all(format!("{} {signature}", self.end.0).as_bytes())?;
-        Ok(fs_err::rename(draft, path)?)
+        adopt_draft(&path)
     }
 
     /// Returns the state after the records that this signer has noted, if they are still there and

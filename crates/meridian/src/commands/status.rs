@@ -66,7 +66,8 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
 }
 
 fn expiry_warnings(survey: &CertificateSurvey) -> impl Iterator<Item = String> {
-    let expiring = survey.nodes().filter(|(_, it)| it.expires < SystemTime::now() + config::EXPIRY_NOTICE);
+    let expiring =
+        survey.nodes().filter(|(_, it)| it.expires < SystemTime::now() + config::EXPIRY_NOTICE);
     expiring.map(|(name, certificate)| {
         format!(
             "  warning: the certificate of {name} expires on {}, which shuts it out; run `meridian \
