@@ -1,6 +1,6 @@
 # security-401: An operator could copy the ledger, and keep that out of the audit log
 
-**Status:** Open. A fix was undone.
+**Status:** Fixed. An operator with `backup` can still sign a false backup.
 
 **Found by:** A model that read the manual, which admitted it.
 
@@ -10,12 +10,18 @@ By reading. An operator with the roles `backup` and `cluster` could delay the no
 ## Cause
 A node gave records out once the note was on its own disk.
 
-## The attempt
-[A node gave out nothing](../experiments/audit-before-copy/wait-for-the-note.patch) until it had seen its own note commit. A model acting as a tester then killed a1, a2 and b1 during a backup.
-The survivors refused to go on, although the audit log had the note from a1. To lose the last backup before a disaster is worse than this bug, so we undid the change.
-The next attempt should accept a note that the node's own replica has executed.
+## Fix
+A node makes a cut only once the audit log has "begin a backup", and the cut's tag bears a mark of the operator's name. A node gives data out if its own note of the copy has committed,
+or if its replica holds a cut with the caller's mark, and the data lies within that cut.
 
-An operator with `backup` can also sign a false backup. To end that, nodes would have to sign each cut, which needs a new backup format. It was not attempted.
+A first attempt had only the first condition. A model acting as a tester killed a1, a2 and b1 during a backup, and the survivors refused to go on, so it was undone.
+Looking the note up in the node's own replica would not do, because a node need not hold partition 0, and the note's ID changes every hour.
 
-## Test
-`no_record_is_copied_before_the_audit_log_has_the_note` is expected to fail.
+To rule out a false backup, nodes would have to sign each cut, which needs a new backup format. It was not attempted.
+
+## Tests
+`no_cut_is_made_and_no_record_is_copied_before_the_audit_log_has_the_note` replaces the expected failure. `a_ledger_that_cannot_commit_gives_out_only_the_callers_own_audited_cut` failed without the fix, on real processes.
+
+## Cost
+A backup waits for one more commit. The backup routes can answer 503 `not_audited`. While the ledger cannot commit, a backup gets nothing from a node that has restarted and lost the cut, or whose latest cut is another operator's.
+Nor does the command of an earlier release, whose tags have no mark, from a node that it has not read in that hour.

@@ -47,8 +47,12 @@ impl Source {
 
     /// Returns every partition's snapshot of one cut. Everything that was acknowledged before this
     /// call has committed in that cut.
-    pub fn cut(&mut self, progress: Progress) -> Result<Vec<BackupCut>> {
-        let (started, mut tag) = (Instant::now(), CutTag(rand::random()));
+    pub fn cut(
+        &mut self,
+        operator: ledger::OperatorName,
+        progress: Progress,
+    ) -> Result<Vec<BackupCut>> {
+        let (started, mut tag) = (Instant::now(), CutTag(rand::random()).marked_by(operator));
         loop {
             tag = tag.of_next_attempt();
             let error = match self.try_cut(tag) {

@@ -154,6 +154,31 @@ fn a_restored_ledger_finishes_the_admin_operations_that_were_under_way_at_its_cu
     assert_eq!(ask(&dir, "balance 2")["balance"], fundings.to_string());
 }
 
+/// Site B has served no part of the backup, so it has seen no note of its own commit.
+#[test]
+fn a_ledger_that_cannot_commit_gives_out_only_the_callers_own_audited_cut() {
+    let dir = three_banks();
+    dir.succeed("certs issue --operator thief --cluster lab.json");
+    dir.succeed(&format!("{TAKE} --site a"));
+    dir.succeed("verify --cluster lab.json --wait 60");
+    crate::recovery::lab(&dir, &["pause all", "kill a1", "kill a2", "kill b1", "resume all"]);
+    let read = |cluster: &config::Cluster, to: u64| {
+        let request = format!("GET /v1/backup/partitions/0/records?from={to}&to={to}");
+        let mut answer = Default::default();
+        until(|| {
+            answer =
+                crate::harness::https_once(cluster, Caller::Operator, "b2", &request, "").unwrap();
+            !answer.1.contains("out_of_touch")
+        });
+        answer
+    };
+    assert_eq!(read(&dir.cluster(), 0), (200, String::new()));
+    let thief = dir.cluster().acting_as("thief".parse().unwrap());
+    for (_, answer) in [read(&thief, 0), read(&dir.cluster(), u64::MAX)] {
+        assert!(answer.contains("not_audited"), "it was served unaudited: {answer}");
+    }
+}
+
 #[test]
 fn an_admin_host_with_the_old_cluster_file_is_told_of_the_restore_and_can_adopt_the_new_ledger() {
     let dir = three_banks();

@@ -280,6 +280,9 @@ fn a_backup_key_that_reads_none_of_its_snapshots_can_be_revoked() {
     house.yes("backup take --to vault --as nightly");
 
     let cluster = house.0.cluster().acting_as("nightly".parse().unwrap());
+    // The backup may have read nothing at this node, whose first read waits for the audit log.
+    let read = "GET /v1/backup/partitions/0/records?from=0&to=0";
+    until(|| https_once(&cluster, Caller::Operator, "a1", read, "").is_ok_and(|it| it.0 == 200));
     let (node, runtime) = (cluster.node("a1").unwrap(), tokio::runtime::Runtime::new().unwrap());
     let _unread = runtime.block_on(async {
         let tls = TlsConnector::from(cluster.api_client_tls(Caller::Operator).unwrap());

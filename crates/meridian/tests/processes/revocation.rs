@@ -114,7 +114,10 @@ fn a_leader_that_slept_through_a_revocation_does_nothing_for_the_thief_and_shows
     for (stream, request, _) in requests {
         let answer = io::read_to_string(stream).unwrap_or_default();
         assert!(answer.is_empty() || answer.starts_with("HTTP/1.1 503"), "{request}: {answer}");
-        assert!(!answer.contains("not_here"), "{request} has reached the archive");
+        assert!(
+            !answer.contains("not_here") && !answer.contains("not_audited"),
+            "{request} has reached the archive"
+        );
     }
 
     dir.succeed("lab heal --dir .");

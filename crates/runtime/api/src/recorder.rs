@@ -21,6 +21,13 @@ use crate::lanes::{Lane, Lanes};
 const ROUND_LEN: usize = 1_024;
 const IN_FLIGHT: usize = 32;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// Waits a moment for the audit log to have the note. Until then it would be lost with this node's disk. The
+/// note goes on waiting afterwards, so a repeat of its request succeeds however slow the ledger is.
+pub(crate) async fn is_soon_recorded(file: &PolicyFile, note: ledger::AdminOpId) -> bool {
+    tokio::time::timeout(PATIENCE, file.recorded(note)).await.is_ok()
+}
 
 pub(crate) async fn run(file: Arc<PolicyFile>, callers: Arc<Callers>, backend: Arc<dyn Backend>) {
     let lane = Lanes::default().policy;

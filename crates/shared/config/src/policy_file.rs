@@ -148,6 +148,16 @@ impl PolicyFile {
         notes.iter().take(most).cloned().collect()
     }
 
+    pub fn awaits_audit(&self, note: ledger::AdminOpId) -> bool {
+        self.unrecorded.borrow().iter().any(|it| it.id == note)
+    }
+
+    /// Returns once this note no longer waits for the audit log.
+    pub async fn recorded(&self, note: ledger::AdminOpId) {
+        let mut watch = self.unrecorded.subscribe();
+        _ = watch.wait_for(|notes| notes.iter().all(|it| it.id != note)).await;
+    }
+
     pub fn forget_notes(&self, oldest: usize) {
         self.unrecorded.send_modify(|notes| drop(notes.drain(..oldest)));
     }

@@ -90,11 +90,11 @@ impl Shared {
         kind: &str,
         key: u64,
         what: &str,
-    ) -> Result<(), Problem> {
+    ) -> Result<AdminOpId, Problem> {
         let stamp = session.stamp();
         let hour = stamp.at_ms / 3_600_000;
         let note = config::note(kind, format!("{} {hour} {key}", stamp.by), stamp, what.into());
-        let mut noted = self.noted.lock().await;
+        let (id, mut noted) = (note.id, self.noted.lock().await);
         if noted.0 != hour {
             *noted = (hour, BTreeSet::new());
         }
@@ -106,7 +106,13 @@ impl Shared {
             self.policy.add_note(note);
             recorder::save(self.policy.clone(), &self.notes).await;
         }
-        Ok(())
+        Ok(id)
+    }
+
+    async fn audited(&self, note: AdminOpId) -> Result<(), Problem> {
+        let why = "the audit log has yet to record this act; try again, or see `meridian status`";
+        let is_recorded = recorder::is_soon_recorded(&self.policy, note).await;
+        is_recorded.then_some(()).ok_or_else(|| Problem::new(Class::Retry, "not_audited", why))
     }
 }
 

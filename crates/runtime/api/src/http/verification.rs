@@ -20,10 +20,11 @@ pub(super) async fn verify(
 ) -> Result<Json<Verification>, ErrorResponse> {
     let body = request::body(request, SMALL_BYTES_MAX).await?;
     let asked: VerifyRequest = request::object(&body)?;
+    let (id, mut note) = (asked.id, None);
     if asked.begin {
-        shared.note(&session, duties::VERIFY, asked.id.0, "begin a verification").await?;
+        note = Some(shared.note(&session, duties::VERIFY, id.0, "begin a verification").await?);
     }
-    backend.verify(asked).map(Json).map_err(|refusal| {
+    let progress = backend.verify(asked).map_err(|refusal| {
         let (reason, message) = match refusal {
             VerifyRefusal::Busy => (
                 "verification_under_way",
@@ -34,6 +35,13 @@ pub(super) async fn verify(
                 "this node has restarted or lost touch since the verification began; run it again",
             ),
         };
-        Problem::new(Class::Conflict, reason, message).into()
-    })
+        Problem::new(Class::Conflict, reason, message)
+    })?;
+    // The caller repeats its request for as long as a partition is awaited.
+    if let Some(note) = note.filter(|_| !progress.awaited.is_empty())
+        && shared.audited(note).await.is_ok()
+    {
+        backend.begin_verification(id);
+    }
+    Ok(Json(progress))
 }

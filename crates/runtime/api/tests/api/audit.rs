@@ -4,7 +4,7 @@ use serde_json::{Map, json};
 use service::Caller;
 
 use crate::Connection;
-use crate::fake::World;
+use crate::fake::{Behaviour, World};
 
 /// The fake ledger records no note, so they all wait.
 #[tokio::test]
@@ -33,29 +33,42 @@ async fn while_too_many_notes_wait_only_a_revocation_is_made_and_it_is_noted() {
     assert!(saved.contains(&format!("revoke certificate {serial}")));
 }
 
+/// The note could otherwise be lost with the node, which the operator can remove.
+#[tokio::test]
+async fn no_cut_is_made_and_no_record_is_copied_before_the_audit_log_has_the_note() {
+    let world = World::start();
+    let operator = Connection::open(&world, Caller::Operator).await;
+    for _ in ["the request that makes the note", "a later one"] {
+        let read = operator.get("/v1/backup/partitions/999/records?from=0&to=1").await;
+        let cut = operator.post("/v1/backup/cuts", json!({ "tag": "1" })).await;
+        for (status, answer) in [read, cut] {
+            assert_eq!((status, &answer["reason"]), (503, &json!("not_audited")));
+        }
+    }
+}
+
+/// The fake ledger records no note.
+async fn assert_no_change_of_machines_is_begun(behaviour: Behaviour) {
+    let world = World::start();
+    world.nodes[0].behave(behaviour);
+    let removal = json!({ "action": "remove", "name": "a3", "since": 0 });
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let (_, answer) = operator.post("/v1/machines", removal).await;
+    assert_eq!(answer["reason"], "overloaded", "the change was begun with its note on one disk");
+}
+
+#[tokio::test]
+async fn a_change_of_machines_waits_for_its_audit_entry() {
+    assert_no_change_of_machines_is_begun(Behaviour::BelieveInLeader).await;
+}
+
 mod known_issues {
     use super::*;
-    use crate::fake::Behaviour;
 
-    /// The note could be lost with the node, which the operator can remove.
-    /// `get` takes only JSON, so it fails when it is given the records.
-    #[tokio::test]
-    #[should_panic(expected = "application/octet-stream")]
-    async fn no_record_is_copied_before_the_audit_log_has_the_note() {
-        let world = World::start();
-        let operator = Connection::open(&world, Caller::Operator).await;
-        let (status, _) = operator.get("/v1/backup/partitions/999/records?from=0&to=1").await;
-        assert_eq!(status, 503, "the read was served with its note on one disk");
-    }
-
-    /// The fake ledger records no note.
     #[tokio::test]
     #[should_panic(expected = "the change was begun with its note on one disk")]
-    async fn a_change_of_machines_waits_for_its_audit_entry() {
-        let world = World::start();
-        world.nodes[0].behave(Behaviour::Refuse(service::RetryReason::OutcomeUnknown));
-        let removal = json!({ "action": "remove", "name": "a3", "since": 0 });
-        Connection::open(&world, Caller::Operator).await.post("/v1/machines", removal).await;
-        assert_eq!(world.nodes[0].received(), 0, "the change was begun with its note on one disk");
+    async fn a_change_of_machines_in_an_outage_cannot_lose_its_audit_entry() {
+        assert_no_change_of_machines_is_begun(Behaviour::Refuse(service::RetryReason::NoQuorum))
+            .await;
     }
 }

@@ -138,6 +138,7 @@ struct State {
     /// The status to give, in place of one that has only this node.
     seen: OnceLock<Status>,
     is_in_touch: AtomicBool,
+    policy: Arc<PolicyFile>,
 }
 
 struct Desk {
@@ -149,6 +150,11 @@ struct Desk {
 }
 
 impl FakeNode {
+    /// Acts as if the audit log had recorded the oldest note, which must exist.
+    pub fn record_a_note(&self) {
+        self.state.policy.forget_notes(1);
+    }
+
     fn start(
         cluster: &Cluster,
         node: &config::Node,
@@ -163,15 +169,16 @@ impl FakeNode {
             from_helpers: 0,
         }
         .into();
+        let policy = Arc::new(PolicyFile::open(&node.data).unwrap());
         let state = Arc::new(State {
             name: node.name.clone(),
             book: book.clone(),
             desk,
             seen: OnceLock::new(),
             is_in_touch: true.into(),
+            policy: policy.clone(),
         });
         let (tls, backend) = (cluster.api_server_tls(node).unwrap(), state.clone());
-        let policy = Arc::new(PolicyFile::open(&node.data).unwrap());
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
         port.set_nonblocking(true).unwrap();
         let ledger = api::ServedLedger::of(cluster);
