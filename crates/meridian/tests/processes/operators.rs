@@ -442,7 +442,14 @@ fn an_ordered_batch_is_paid_as_far_as_any_proposals_approve_it() {
     };
     let first = approve(0..2);
     approve(2..3);
-    house.no(&format!("{} --as alice", batch(0..5)));
+    // After an attempt without an answer a refusal is not final, and the command asks to be run again.
+    until(|| {
+        let words = format!("{} --as alice --cluster lab.json", batch(0..5));
+        let (status, report) = house.0.spawn(&words).finish();
+        let is_refused = |row: usize| report["results"][row]["reason"] == "approval_required";
+        assert!(status == Some(2) || status == Some(1) && is_refused(3), "{report}");
+        status == Some(1)
+    });
     assert_eq!(house.yes("balance 2")["balance"], "7");
     // The rows that have been paid need no approval any more.
     house.yes(&format!("approvals cancel {first} --as bob"));
