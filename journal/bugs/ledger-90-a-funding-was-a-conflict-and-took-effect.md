@@ -16,5 +16,5 @@ A ledger that an earlier release switched to those may have met the bug then.
 
 **Test.** `a_funding_that_has_reserved_no_id_takes_effect_only_until_the_switch`. The script `funding_that_the_switch_overtakes_begins_again_and_finds_its_id_used` covers the gateway's half.
 
-**Why nothing looks for earlier cases.** A `conflict` is not stored. What the bug left behind is a funding with a transfer's ID, which rules 1 allowed, so no check can call a ledger unsound for it.
-A funding that was made twice has two entries in `meridian audit`, and the first lies just after the switch.
+**Earlier cases.** A `conflict` is not stored. What the bug left behind is a funding with a transfer's ID. `meridian verify` names each, and `a_funding_that_has_a_transfers_id_is_named` tests that.
+Rules 1 allowed such a funding, so the verdict stays `sound`. It costs a reading of the audit log up to rules 4, and a lookup for each funding there.

@@ -1,6 +1,7 @@
 //! `meridian verify`: the nodes gather the evidence, and `verdict` judges it.
 
 mod finding;
+mod fundings;
 mod text;
 mod verdict;
 
@@ -86,12 +87,20 @@ impl OldRecords {
     }
 }
 
+#[derive(serde::Serialize)]
+struct Json<'a> {
+    #[serde(flatten)]
+    verdict: &'a Verdict,
+    fundings_with_a_transfers_id: Option<Vec<String>>,
+}
+
 pub fn run(args: Args) -> Result<Report> {
     let options = |status: &Status| VerifyOptions {
         mb_per_s: args.mb_per_s,
         timeout: Duration::from_secs(args.wait.into()),
         skip_old: args.old_records.skipped(status),
     };
+    let mut shared_ids = None;
     let verdict = match (args.data, args.cluster) {
         (Some(dir), cluster) => verify_directory(&dir, cluster)?,
         (None, Some(cluster)) => {
@@ -99,12 +108,14 @@ pub fn run(args: Args) -> Result<Report> {
             let verdict = verify_cluster(&cluster, options)?;
             if verdict.verdict != Conclusion::Incomplete {
                 report_verdict(&cluster, Subject::Cluster, verdict.verdict == Conclusion::Sound)?;
+                shared_ids = fundings::warn_of_shared_ids(&cluster)?;
             }
             verdict
         }
         (None, None) => bail!("give --cluster or --data"),
     };
-    let report = Report::new(&verdict, verdict.to_string());
+    let json = Json { verdict: &verdict, fundings_with_a_transfers_id: shared_ids };
+    let report = Report::new(&json, verdict.to_string());
     Ok(match verdict.verdict {
         Conclusion::Sound => report,
         Conclusion::Unsound => report.answer(false),
