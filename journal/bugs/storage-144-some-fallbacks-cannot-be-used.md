@@ -1,6 +1,6 @@
 # storage-144: A recovery cannot use some fallbacks
 
-**Status:** Fixed, except for a fallback of data format 16 beside a lost log. The verdict warns of that loss.
+**Status:** Fixed.
 
 **Found by:** Models' reviews, by reading.
 
@@ -19,11 +19,11 @@ The serving site is lost while the other catches up, and a survivor has a furthe
    The start does not use the fallback's checkpoint itself, because an earlier recovery may have given that history up.
 2. Each conversion writes the new topology into the fallbacks that stay.
 
-A fallback of format 16 never had a topology. It exists only if `meridian migrate` ran in the middle of a catch-up, and goes when that ends. We made no attempt at that case.
+A fallback of format 16 never had a topology. A node now gives it that of its log when it starts.
 
 ## Tests
 `a_fallback_outlasts_damage_to_the_checkpoint_that_replaced_it` failed with "the fallback has gone with the checkpoint". It now also puts the fallback back, and looks up every old ID without a peer.
-`a_fallback_that_outlasts_a_recovery_has_that_recoverys_topology` tests only the store's new step. No test has two recoveries in one catch-up with a lost log, and neither case was run on a lab.
+`a_fallback_that_outlasts_a_recovery_has_that_recoverys_topology` and `a_fallback_of_data_format_16_gets_a_topology_at_the_next_start` test only the store's new steps. No test has two recoveries in one catch-up with a lost log, and neither case was run on a lab.
 
 ## Cost
 One hard link for each of the archive's and the index's files, in a start that has lost its checkpoint. Their space is freed only with the fallback.

@@ -334,6 +334,19 @@ pub fn replace_node_state(data_dir: &DataDir, node_state: &[u8]) -> io::Result<(
     Ok(())
 }
 
+/// Gives the log's topology to each fallback that has none, as those of data format 16.
+pub fn add_node_state(storage: &Storage) -> io::Result<()> {
+    let Some(node_state) = storage.log.node_state() else { return Ok(()) };
+    for partition in storage.data_dir.partitions()? {
+        for (_, dir) in list(&storage.data_dir, partition)? {
+            if is_finished(&dir)? && !dir.join(NODE_STATE).try_exists()? {
+                replace(&dir.join(NODE_STATE), &with_checksum(&node_state))?;
+            }
+        }
+    }
+    Ok(())
+}
+
 fn link(from: &Path, to: &Path, partition: PartitionId, stack: Option<&Stack>) -> io::Result<()> {
     for place in 0..stack.map_or(0, |stack| stack.files().len()) {
         let [old, new] = [from, to].map(|dir| checkpoint::path(dir, partition, place));

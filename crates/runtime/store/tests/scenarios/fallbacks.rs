@@ -177,6 +177,20 @@ fn a_fallback_of_data_format_16_outlasts_later_ones_and_can_be_put_back() {
 }
 
 #[test]
+fn a_fallback_of_data_format_16_gets_a_topology_at_the_next_start() {
+    let (mut machine, books) = falling_behind();
+    let node_state = Some(b"the topology".to_vec());
+    machine.run(Job::WriteLog(LogWrite { node_state: node_state.clone(), groups: Vec::new() }));
+    machine.checkpoint(&books, 2000);
+    machine.crash();
+    std::fs::remove_file(dir_of(&machine).join("node-state")).unwrap();
+    machine.start();
+    machine.crash();
+    let kept = meridian_store::offline::read_fallbacks(&machine.path("")).unwrap();
+    assert_eq!(kept[0].node_state, node_state);
+}
+
+#[test]
 fn a_damaged_fallback_is_passed_over() {
     let (mut machine, books) = falling_behind();
     machine.checkpoint(&books, 2000);
