@@ -33,7 +33,11 @@ entry and messages takes off those that were due, and the table counts as corrup
 Every call and every command now has a check value, and not only transfers. So has each request to a replica and its response, which a receiver drops on a mismatch. What waits in a gateway, and each reply until the API's thread
 takes it, is `Sealed`: it cannot be read without a comparison, and a mismatch stops the process. These values come from `Serialize`, so a new field is covered without any further code.
 
-**What is left.** These have no check value: a request or a reply inside the API, a result on its way from the disk's threads, a page or a step that a gateway is putting together, and a task's flags. The comparison with a limit is made once.
+A reply now stays sealed until the API encodes it, and so does each transfer and result that waits in a batch. The disk's threads seal what they have read. A page, a lookup, a later step and a member's own change
+are sealed whole between two responses, flags included. A chain is not, since hashing it for each response would take a time that grows with its square, so it seals its caller and its permission.
+The tests are `a_transfer_that_has_changed_while_it_waited_for_its_turn_is_not_started` and `a_page_whose_cursor_has_changed_while_it_waited_is_not_given`. Speed was not measured.
+
+**What is left.** These have no check value: the bytes before parsing and after encoding, a value while a thread computes with it, and bookkeeping such as a reply's tag, a chain's indexes and a scan that waits for the disk. The comparison with a limit is made once.
 We did not have a second node confirm each answer, which would add a hop to every call. Not even that would close the gap.
 A member that sends the amount 3, and one that sends 1 whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.
 Only a client that signed its requests and asked two nodes could tell.

@@ -12,9 +12,10 @@ A replica reported only its expired lookups.
 
 ## Fix
 It reports scans that keep failing by the same rule, and the status waits for that node *to keep up with scans*.
+Likewise, a node whose log messages were stuck refused an operator's payment as `overloaded`, and its status now waits for it *to write its log messages*.
 
 ## Test
-`disk_on_which_only_scans_fail_is_reported`, in the simulator only. The line did not exist before.
+`disk_on_which_only_scans_fail_is_reported`, in the simulator only. The line did not exist before. `a_log_that_is_stuck_says_so_before_it_drops_a_line` covers the other line.
 
 ## Cost
-One flag in each replica's status, within protocol 19. A node whose own log is stuck still refuses an operator's payment as `overloaded`, without saying why.
+One flag in each replica's status, within protocol 19.

@@ -5,7 +5,7 @@
 //! replica move the wrong money, and agree on it. One that flipped on the way back would be a wrong answer.
 
 use std::iter::Sum;
-use std::ops::{Add, AddAssign, Deref, Sub};
+use std::ops::{Add, AddAssign, Sub};
 
 use ledger::{ArchiveOffset, Command, PaymentStep, StepRequest, Transfer};
 use serde::{Deserialize, Serialize};
@@ -79,53 +79,6 @@ impl CheckValue {
     }
 }
 
-/// A value that waits in this node's memory. It cannot be read without being compared with its check value,
-/// and a mismatch stops the process.
-#[derive(Clone, Copy, Debug)]
-pub struct Sealed<T> {
-    value: T,
-    check: CheckValue,
-}
-
-impl<T: Serialize> Sealed<T> {
-    pub fn open(self) -> T {
-        self.check();
-        self.value
-    }
-
-    /// For a choice that a corrupt value cannot make harmful, because the value is opened later.
-    pub fn unchecked(&self) -> &T {
-        &self.value
-    }
-
-    fn check(&self) {
-        assert!(
-            self.check == CheckValue::of_encoded(&self.value),
-            "this node's memory is corrupt; see \"When a node halts\" in docs/runbook.md"
-        );
-    }
-
-    #[cfg(test)]
-    pub(crate) fn corrupt(&mut self) -> &mut T {
-        &mut self.value
-    }
-}
-
-impl<T: Serialize> From<T> for Sealed<T> {
-    fn from(value: T) -> Self {
-        Self { check: CheckValue::of_encoded(&value), value }
-    }
-}
-
-impl<T: Serialize> Deref for Sealed<T> {
-    type Target = T;
-
-    fn deref(&self) -> &T {
-        self.check();
-        &self.value
-    }
-}
-
 impl Add for CheckValue {
     type Output = Self;
 
@@ -159,7 +112,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use ledger::{AdminAction, AdminOp, CallRef, Change, Request, TransferId};
-    use service::Reply;
+    use service::{Reply, Sealed};
 
     use super::*;
 

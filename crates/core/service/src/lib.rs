@@ -15,6 +15,7 @@ mod operations;
 mod pages;
 mod payments;
 mod roles;
+mod sealed;
 mod status;
 mod verification;
 mod versions;
@@ -42,6 +43,7 @@ pub use operations::{Handling, Operation, OperationSpec, Permission};
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResult};
 pub use roles::{Role, Roles};
+pub use sealed::Sealed;
 pub use status::{
     CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, OpenHolds, PartitionStatus,
     Status,

@@ -173,7 +173,7 @@ impl ExecutionLoop {
             if findings.is_empty() {
                 break;
             }
-            self.stage.step(now, Input::Disk(Done::LookedUp(findings)));
+            self.stage.step(now, Input::Disk(Done::LookedUp(findings.into())));
             scope = Scope::Intake;
         }
         if !replies.is_empty() {

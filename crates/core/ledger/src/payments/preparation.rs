@@ -36,7 +36,7 @@ pub enum Foregone {
 
 /// A follow-up on its way to becoming a request. Look up the key that is [`Self::wanted`], and pass the
 /// result to [`Self::found`] or [`Self::absent`]. The caller's rights are the gateway's to check.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct Preparation {
     id: TransferId,
     follow_up: FollowUp,

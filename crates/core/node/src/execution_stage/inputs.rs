@@ -232,7 +232,7 @@ impl ExecutionStage {
             }
             Done::Held(partition) => self.start_replica(partition),
             Done::LookedUp(results) => {
-                for (lookup, result) in results {
+                for (lookup, result) in results.open() {
                     let (me, partition) = (outbox.me, lookup.partition);
                     let choose = match result {
                         LookupResult::Unreachable => replica_in_other_site,
@@ -244,7 +244,7 @@ impl ExecutionStage {
                 }
             }
             Done::ArchiveRead(results) => {
-                for (read, scanned) in results {
+                for (read, scanned) in results.open() {
                     hosted(replicas, read.partition).scan_finished(read, scanned, outbox);
                 }
             }

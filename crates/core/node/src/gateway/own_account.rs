@@ -10,14 +10,15 @@ use ledger::{
     AccountId, AuditLog, CallRef, Command, MemberId, OwnBlock, OwnChange, OwnOpening, PartitionId,
     Placement,
 };
+use serde::Serialize;
 use service::{MemberReply, OwnRefusal, Reply, RetryReason};
 
-use crate::Sealed;
 use crate::outbox::Outbox;
 
+#[derive(Serialize)]
 pub(super) struct OwnAccountTask {
     pub partition: PartitionId,
-    asked: Sealed<(MemberId, AccountId)>,
+    asked: (MemberId, AccountId),
     /// The revision to be made, or `None` for an opening.
     revision: Option<u32>,
     /// Whether the account is to be blocked whatever its revision.
@@ -31,7 +32,7 @@ impl OwnAccountTask {
         let partition = AuditLog::ADMIN_PARTITION;
         Self {
             partition,
-            asked: (member, account).into(),
+            asked: (member, account),
             revision: None,
             blocks_anyway: false,
             renews: false,
@@ -43,7 +44,7 @@ impl OwnAccountTask {
         let (revision, renews) = seen.map_or((0, false), |seen| next_revision(seen, true));
         Self {
             partition,
-            asked: (member, account).into(),
+            asked: (member, account),
             revision: Some(revision),
             blocks_anyway,
             renews,
@@ -54,7 +55,7 @@ impl OwnAccountTask {
         let (partition, (revision, renews)) = (at.of_account(account), next_revision(seen, false));
         Self {
             partition,
-            asked: (member, account).into(),
+            asked: (member, account),
             revision: Some(revision),
             blocks_anyway: false,
             renews,
@@ -62,7 +63,7 @@ impl OwnAccountTask {
     }
 
     pub fn start(&self, origin: CallRef, outbox: &mut Outbox) {
-        let (partition, (member, account)) = (self.partition, *self.asked);
+        let (partition, (member, account)) = (self.partition, self.asked);
         let command = match self.revision {
             None => Command::OpenOwn(origin, OwnOpening { member, account }),
             Some(revision) if self.renews => {

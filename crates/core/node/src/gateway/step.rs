@@ -12,16 +12,16 @@ use ledger::{
     AccountId, ArchiveOffset, BadStep, CallRef, Epoch, FollowUp, Foregone, PartitionId, Placement,
     Preparation, RecentStep, StepOutcome, StepRequest, TransferId,
 };
+use serde::Serialize;
 use service::{Caller, PaymentReply, Reply, RetryReason};
 
 use super::transfer::may_debit;
-use crate::Sealed;
 use crate::message::{Finding, Query, Request, Response, StepFinding};
 use crate::outbox::Outbox;
 
+#[derive(Serialize)]
 pub(super) struct StepTask {
     /// What was asked for, and how far its lookups have come.
-    asked: Sealed<(TransferId, FollowUp)>,
     goal: Preparation,
     stage: Stage,
     caller: Caller,
@@ -35,6 +35,7 @@ pub(super) struct StepTask {
     needs_barrier: bool,
 }
 
+#[derive(Serialize)]
 enum Stage {
     LookingUp,
     /// The lookups are done, and only the caller's rights are awaited.
@@ -46,7 +47,6 @@ impl StepTask {
     pub fn new(id: TransferId, follow_up: FollowUp, caller: Caller, placement: Placement) -> Self {
         let goal = Preparation::new(id, follow_up);
         Self {
-            asked: (id, follow_up).into(),
             goal,
             stage: Stage::LookingUp,
             caller,
@@ -110,7 +110,7 @@ impl StepTask {
             }
             // The step was logged after the call arrived, so its epoch serves as a barrier's would.
             Response::Undecided(_, epoch) if Some(epoch) > self.fresh_after => {
-                let (id, follow_up) = *self.asked;
+                let (id, follow_up) = self.goal.asked();
                 (self.goal, self.fresh_after) = (Preparation::new(id, follow_up), Some(epoch));
                 self.look_up(origin, outbox);
             }
@@ -119,8 +119,6 @@ impl StepTask {
         // Only the answer that there is no such payment needs no rights.
         let Stage::Ready(next) = &self.stage else { return None };
         match **next {
-            // A bit has flipped, so the call is left to time out.
-            _ if self.goal.asked() != *self.asked => None,
             _ if !self.is_permitted && self.account.is_some() => None,
             Err(ref reply) => Some(reply.clone()),
             Ok(ref it) if outbox.doubt.is_some_and(|doubt| doubt.concerns_request(it)) => {

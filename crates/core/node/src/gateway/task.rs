@@ -4,6 +4,7 @@ use ledger::{
     AccountId, AuditLog, CallRef, Command, MemberId, Opening, OpeningBatch, OpeningResult,
     PartitionId, Rules,
 };
+use serde::Serialize;
 use service::{
     Call, Caller, Credential, MemberCall, MemberReply, PaymentCall, ProposalCall, Reply,
     RetryReason,
@@ -40,6 +41,7 @@ pub(super) struct Cost {
     pub is_cheap_to_repeat: bool,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every task is a transfer")]
 pub(super) enum Task {
     Transfer(TransferTask),
     Balance {
@@ -51,16 +53,16 @@ pub(super) enum Task {
     /// has a slot for every opening of the call.
     Open {
         shares: Vec<Share>,
-        results: Vec<OpeningResult>,
+        results: Sealed<Vec<OpeningResult>>,
         batch: Box<OpeningBatch>,
     },
     Admin(AdminTask),
     Proposal(Box<ProposalTask>),
     Funding(Box<FundingTask>),
-    Step(Box<StepTask>),
+    Step(Box<Sealed<StepTask>>),
     /// Any partition can log the question. Each member has its own, which spreads the load.
     Position(Sealed<MemberId>, PartitionId),
-    OwnAccount(OwnAccountTask),
+    OwnAccount(Sealed<OwnAccountTask>),
     Operator(Box<OperatorTask>),
     /// A task that must not start until these rules are known to be in force. The ledger would leave a
     /// step undecided, and would use a change's ID up for its refusal. The task is taken when it starts.
@@ -113,14 +115,10 @@ impl Task {
                 account: account.into(),
                 partition: placement.of_account(account),
             }),
-            Call::Lookup(id) => Ok(Self::Query(Box::new(Lookup::new(id, caller, *placement)))),
-            Call::Feed(query) => Ok(Self::Query(Box::new(Feed::new(query, caller, *placement)?))),
-            Call::LiveFeed(query) => {
-                Ok(Self::Query(Box::new(Feed::new(query, caller, *placement)?.live())))
-            }
-            Call::Statement(query) => {
-                Ok(Self::Query(Box::new(Statement::new(*query, caller, config)?)))
-            }
+            Call::Lookup(id) => Ok(Self::query(Lookup::new(id, caller, *placement))),
+            Call::Feed(query) => Ok(Self::query(Feed::new(query, caller, *placement)?)),
+            Call::LiveFeed(query) => Ok(Self::query(Feed::new(query, caller, *placement)?.live())),
+            Call::Statement(query) => Ok(Self::query(Statement::new(*query, caller, config)?)),
             Call::OpenAccounts(openings, _) if openings.is_empty() => {
                 Err(Reply::Opened(Vec::new()))
             }
@@ -137,7 +135,7 @@ impl Task {
                     placement.all().zip(places).filter(|it| !it.1.is_empty()).map(share).collect();
                 Ok(Self::Open {
                     shares,
-                    results: vec![OpeningResult::Conflict; openings.len()],
+                    results: vec![OpeningResult::Conflict; openings.len()].into(),
                     batch: batch.into(),
                 })
             }
@@ -158,7 +156,7 @@ impl Task {
                     Self::Transfer(TransferTask::of_steps(&[step], caller, placement))
                 }
                 PaymentCall::FollowUp(id, it) => {
-                    Self::Step(StepTask::new(id, it, caller, *placement).into())
+                    Self::Step(Box::new(StepTask::new(id, it, caller, *placement).into()))
                 }
             }),
             Call::Member(member, _) if !caller.acts_for(member) => Err(Reply::Forbidden),
@@ -176,17 +174,19 @@ impl Task {
                 Self::Position(member.into(), PartitionId(member.get() % placement.partitions))
             }
             MemberCall::Accounts { after, limit } => {
-                Self::Query(Box::new(Accounts::new(member, &after, limit, config)?))
+                Self::query(Accounts::new(member, &after, limit, config)?)
             }
             MemberCall::Declines { span, after, limit } => {
-                Self::Query(Box::new(Declines::new(member, span, &after, limit, config)?))
+                Self::query(Declines::new(member, span, &after, limit, config)?)
             }
-            MemberCall::Open(account) => Self::OwnAccount(OwnAccountTask::open(member, account)),
+            MemberCall::Open(account) => {
+                Self::OwnAccount(OwnAccountTask::open(member, account).into())
+            }
             MemberCall::Block(account, seen) => {
-                Self::OwnAccount(OwnAccountTask::block(member, account, seen, placement))
+                Self::OwnAccount(OwnAccountTask::block(member, account, seen, placement).into())
             }
             MemberCall::Unblock(account, seen) => {
-                Self::OwnAccount(OwnAccountTask::unblock(member, account, seen, placement))
+                Self::OwnAccount(OwnAccountTask::unblock(member, account, seen, placement).into())
             }
         })
     }
@@ -196,7 +196,9 @@ impl Task {
         let bulky = |size| Cost { size, work: size, is_cheap_to_repeat: size == 1 };
         match self {
             Self::Transfer(task) => Cost { size: task.len(), ..small(task.legs()) },
-            Self::Open { results, .. } => bulky(1 + results.len() / OPENINGS_PER_WEIGHT),
+            Self::Open { results, .. } => {
+                bulky(1 + results.unchecked().len() / OPENINGS_PER_WEIGHT)
+            }
             Self::Proposal(task) => bulky(1 + task.len_in_bytes() / PROPOSAL_BYTES_PER_WEIGHT),
             Self::Position(..) => small(partitions.div_ceil(PARTITIONS_PER_WEIGHT)),
             Self::Gated(_, Some(task)) => task.cost(partitions),
@@ -218,6 +220,10 @@ impl Task {
             || matches!(self, Self::Operator(it) if it.task.can_look_up_its_outcome())
     }
 
+    fn query(query: impl HistoryQuery + Serialize + 'static) -> Self {
+        Self::Query(Box::new(Sealed::from(query)))
+    }
+
     /// Whether `test` holds for any partition that the task still needs.
     pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
         match self {
@@ -228,7 +234,7 @@ impl Task {
             Self::Admin(_) | Self::Gated(..) => test(AuditLog::ADMIN_PARTITION),
             Self::Proposal(task) => task.involves(test),
             Self::Funding(task) => task.involves(test),
-            Self::Step(task) => task.involves(test),
+            Self::Step(task) => task.unchecked().involves(test),
             Self::Position(_, partition) => test(*partition),
             Self::OwnAccount(task) => test(task.partition),
             Self::Operator(task) => task.involves(&test),
@@ -251,7 +257,7 @@ impl Task {
             Self::Admin(task) => task.start(origin, outbox),
             Self::Proposal(task) => task.start(origin, outbox),
             Self::Funding(task) => task.start(origin, outbox),
-            Self::Step(task) => task.start(origin, outbox),
+            Self::Step(task) => task.change(|it| it.start(origin, outbox)),
             &mut Self::Position(member, partition) => {
                 outbox.log(partition, Command::Position(origin, *member))
             }
@@ -295,20 +301,24 @@ impl Task {
             (Self::Query(query), response) => query.on_response(response, origin, outbox),
             (Self::Open { shares, results, .. }, Response::Opened(partition, opened)) => {
                 for share in shares.extract_if(.., |share| share.partition == partition) {
-                    for (&place, &result) in share.places.iter().zip(&opened) {
-                        results[place] = result;
-                    }
+                    results.change(|results| {
+                        for (&place, &result) in share.places.iter().zip(&opened) {
+                            results[place] = result;
+                        }
+                    });
                 }
-                shares.is_empty().then(|| Reply::Opened(std::mem::take(results)))
+                shares.is_empty().then(|| Reply::Opened(results.change(std::mem::take)))
             }
             (Self::Proposal(task), response) => task.on_response(response, origin, outbox),
             (Self::Funding(task), response) => task.on_response(response, origin, outbox),
-            (Self::Step(task), response) => task.on_response(response, origin, outbox),
+            (Self::Step(task), response) => {
+                task.change(|it| it.on_response(response, origin, outbox))
+            }
             (Self::Position(..), Response::Position(position, time)) => {
                 Some(MemberReply::Position(*position, time).into())
             }
             (Self::OwnAccount(task), Response::ChangedOwn(it, revision)) => {
-                task.on_change(it, revision, origin, outbox)
+                task.change(|task| task.on_change(it, revision, origin, outbox))
             }
             (Self::Admin(task), response) => task.on_response(response, origin, outbox),
             (Self::Operator(task), response) => task.on_response(response, origin, outbox),

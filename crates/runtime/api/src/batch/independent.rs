@@ -6,7 +6,7 @@
 
 use foldhash::{HashMap, HashMapExt};
 use ledger::PaymentStep;
-use service::{Call, PaymentCall, Reply, RetryReason};
+use service::{Call, PaymentCall, Reply, RetryReason, Sealed};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 use wire::{BATCH_MAX, Problem};
@@ -31,13 +31,12 @@ pub(super) async fn run(
         for item in items.by_ref().take(PART_LEN) {
             let tag = results.len() as u64;
             results.push(item.map(|step| {
-                let call = (tag, Call::from(PaymentCall::Begin(step)));
                 if let Some(earlier) = latest.insert(step.payment.id, tag) {
-                    waiting.insert(earlier, call);
-                    return Reply::Retry(RetryReason::NotStarted);
+                    waiting.insert(earlier, Sealed::from((tag, step)));
+                    return Sealed::from(Reply::Retry(RetryReason::NotStarted));
                 }
-                ready.push(call);
-                Reply::Retry(RetryReason::OutcomeUnknown)
+                ready.push((tag, Call::from(PaymentCall::Begin(step))));
+                Reply::Retry(RetryReason::OutcomeUnknown).into()
             }));
         }
         running += ready.len();
@@ -49,17 +48,17 @@ pub(super) async fn run(
     {
         running -= collected.len();
         for Answer { tag, reply, .. } in collected.drain(..) {
-            if let Some(next) = waiting.remove(&tag)
-                && !matches!(reply, Reply::Retry(_))
+            if let Some((next, step)) = waiting.remove(&tag).map(Sealed::open)
+                && !matches!(*reply, Reply::Retry(_))
                 && Instant::now() < last_start
             {
-                results[next.0 as usize] = Ok(Reply::Retry(RetryReason::OutcomeUnknown));
-                ready.push(next);
+                results[next as usize] = Ok(Reply::Retry(RetryReason::OutcomeUnknown).into());
+                ready.push((next, PaymentCall::Begin(step).into()));
             }
             results[tag as usize] = Ok(reply);
         }
         running += ready.len();
         session.submit(ready.drain(..), &sender);
     }
-    results
+    results.into_iter().map(|it| it.map(Sealed::open)).collect()
 }

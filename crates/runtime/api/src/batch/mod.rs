@@ -25,7 +25,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use ledger::{AccountId, Payment, PaymentStep, Rules, TransferId};
-use service::{Call, Chain, Finality, PaymentCall, PaymentReply, Reply, RetryReason};
+use service::{Call, Chain, Finality, PaymentCall, PaymentReply, Reply, RetryReason, Sealed};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 use wire::{BATCH_MAX, Problem};
@@ -88,7 +88,7 @@ async fn run_in_order(
         && timeout(REPLY_TIMEOUT, answers.recv_many(&mut collected, BATCH_MAX)).await.is_ok()
     {
         let is_resent = collected.iter().any(|answer: &Answer| repeats_a_decision(&answer.reply));
-        collected.drain(..).for_each(|it| schedule.finish(it.tag as usize, it.reply));
+        collected.drain(..).for_each(|it| schedule.finish(it.tag as usize, it.reply.open()));
         // If a resent batch spent its time on replays, one after another, it might never get further.
         if may_look_up && is_resent && schedule.steps_left() >= STEPS_WORTH_A_LOOKUP {
             may_look_up = false;
@@ -100,7 +100,7 @@ async fn run_in_order(
         }
     }
     stopped::answer(session, &schedule.transfers, &mut schedule.replies, last_start).await;
-    let mut replies = schedule.replies.into_iter();
+    let mut replies = schedule.replies.into_iter().map(Sealed::open);
     let mut reply = |_| replies.next().expect("each well-formed item has a reply");
     items.into_iter().map(|item| item.map(&mut reply)).collect()
 }
@@ -154,9 +154,9 @@ fn call_for(steps: impl ExactSizeIterator<Item = PaymentStep> + Clone) -> Call {
 }
 
 struct Schedule {
-    transfers: Vec<PaymentStep>,
+    transfers: Vec<Sealed<PaymentStep>>,
     /// For each transfer, what the caller would be told now.
-    replies: Vec<Reply>,
+    replies: Vec<Sealed<Reply>>,
     steps: Vec<Step>,
     startable: Vec<usize>,
     running: usize,
@@ -205,7 +205,8 @@ impl Schedule {
             steps[step].transfers.push(index);
             last_step.insert(id, step);
         }
-        let replies = vec![Reply::Retry(RetryReason::NotStarted); transfers.len()];
+        let replies = vec![Reply::Retry(RetryReason::NotStarted).into(); transfers.len()];
+        let transfers = transfers.into_iter().map(Sealed::from).collect();
         let joined_max = if rules >= Rules::V3 { BATCH_MAX } else { 0 };
         Self { transfers, replies, steps, startable, running: 0, joined_max }
     }
@@ -244,9 +245,9 @@ impl Schedule {
             self.steps[step].joined = self.steps_that_join(step);
             let indexes = self.indexes_in_call(step);
             for &index in &indexes {
-                self.replies[index] = Reply::Retry(RetryReason::OutcomeUnknown);
+                self.replies[index] = Reply::Retry(RetryReason::OutcomeUnknown).into();
             }
-            (step as u64, call_for(indexes.iter().map(|&index| self.transfers[index])))
+            (step as u64, call_for(indexes.iter().map(|&index| *self.transfers[index])))
         };
         startable.into_iter().map(start).collect()
     }
@@ -281,7 +282,7 @@ impl Schedule {
         // offered again.
         let indexes = self.indexes_in_call(step);
         for &index in &indexes {
-            self.replies[index] = Reply::Retry(RetryReason::NotStarted);
+            self.replies[index] = Reply::Retry(RetryReason::NotStarted).into();
         }
         match reply.items().first() {
             Some(Reply::DebitNotOpen) => {
@@ -306,7 +307,10 @@ impl Schedule {
         } else {
             self.joined_max = BATCH_MAX.min(2 * self.joined_max);
         }
-        indexes.into_iter().zip(replies).for_each(|(index, reply)| self.replies[index] = reply);
+        indexes
+            .into_iter()
+            .zip(replies)
+            .for_each(|(index, reply)| self.replies[index] = reply.into());
         while let Some(step) = next.filter(|_| answered > 0).map(|step| &mut self.steps[step]) {
             answered -= step.transfers.drain(..answered.min(step.transfers.len())).len();
             next = if step.transfers.is_empty() { step.next } else { next };
@@ -329,7 +333,7 @@ impl Schedule {
         let (forbidden, mut next) = (self.debit(step), Some(step));
         while let Some(step) = next.filter(|&step| self.debit(step) == forbidden) {
             for index in self.steps[step].transfers.drain(..) {
-                self.replies[index] = refusal.clone();
+                self.replies[index] = refusal.clone().into();
             }
             next = self.steps[step].next;
         }
@@ -340,7 +344,7 @@ impl Schedule {
     fn stop(&mut self, mut next: Option<usize>) {
         while let Some(step) = next {
             for index in self.steps[step].transfers.drain(..) {
-                self.replies[index] = Reply::BatchStopped;
+                self.replies[index] = Reply::BatchStopped.into();
             }
             next = self.steps[step].next;
         }
@@ -385,6 +389,14 @@ mod tests {
             .finish(3, Reply::Batch(vec![Reply::Conflict, Reply::Retry(RetryReason::NoQuorum)]));
         assert!(schedule.start().is_empty());
         assert_eq!(schedule.replies[..5], [const { Reply::Conflict }; 5]);
+    }
+
+    #[test]
+    #[should_panic(expected = "this node's memory is corrupt")]
+    fn a_transfer_that_has_changed_while_it_waited_for_its_turn_is_not_started() {
+        let mut schedule = joining(&[transfer((1, 5))]);
+        schedule.transfers[0].corrupt().payment.id.0 ^= 2;
+        schedule.start();
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! effect, so they stand outside an ordered batch's order.
 
 use ledger::PaymentStep;
-use service::{Finality, Reply};
+use service::{Finality, Reply, Sealed};
 use tokio::time::{Instant, timeout_at};
 use wire::Problem;
 
@@ -25,14 +25,17 @@ pub(super) async fn run(
     let rest = Vec::from_iter(rest.map(|(item, _)| item));
     let mut results = run_all(session, rest.into_iter(), ordered, last_start).await.into_iter();
     session.allowance.charge_replays(stored.len() - results.len());
-    stored.into_iter().filter_map(|it| it.map(Ok).or_else(|| results.next())).collect()
+    stored
+        .into_iter()
+        .filter_map(|it| it.map(|it| Ok(it.open())).or_else(|| results.next()))
+        .collect()
 }
 
 async fn stored_answers(
     session: &Session,
     items: &[Result<PaymentStep, Problem>],
     last_start: Instant,
-) -> Vec<Option<Reply>> {
+) -> Vec<Option<Sealed<Reply>>> {
     let used = used_ids(session, items.iter().flatten().map(|it| it.payment.id).collect()).await;
     let is_used = |&at: &usize| items[at].as_ref().is_ok_and(|it| used.contains(&it.payment.id));
     let places = Vec::from_iter((0..items.len()).filter(is_used));
@@ -40,7 +43,7 @@ async fn stored_answers(
     let replies = independent::run(session, replays.into_iter(), last_start).await;
     let mut answers = vec![None; items.len()];
     for (at, reply) in places.into_iter().zip(replies) {
-        answers[at] = reply.ok().filter(|it| it.finality() == Finality::Stored);
+        answers[at] = reply.ok().filter(|it| it.finality() == Finality::Stored).map(Sealed::from);
     }
     answers
 }

@@ -7,7 +7,7 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::PaymentStep;
-use service::{Call, Finality, PaymentCall, RETRY_AFTER, Reply, RetryReason};
+use service::{Call, Finality, PaymentCall, RETRY_AFTER, Reply, RetryReason, Sealed};
 use tokio::time::{Instant, sleep};
 
 use crate::admission::Kind;
@@ -17,8 +17,8 @@ const CALLS_IN_FLIGHT: usize = 100;
 
 pub(super) async fn answer(
     session: &Session,
-    transfers: &[PaymentStep],
-    replies: &mut [Reply],
+    transfers: &[Sealed<PaymentStep>],
+    replies: &mut [Sealed<Reply>],
     last_start: Instant,
 ) {
     let stopped =
@@ -28,14 +28,14 @@ pub(super) async fn answer(
         let found = call_all(session, Kind::Read, lookups, last_start).await?;
         let used = stopped.iter().zip(found).filter(|(_, it)| *it != Reply::UnknownTransfer);
         let used = Vec::from_iter(used.map(|(&at, _)| at));
-        let replays = used.iter().map(|&at| PaymentCall::Begin(transfers[at]).into()).collect();
+        let replays = used.iter().map(|&at| PaymentCall::Begin(*transfers[at]).into()).collect();
         Ok((used, call_all(session, Kind::Transfer, replays, last_start).await?))
     };
     match stored.await {
         Ok((used, answers)) => used.into_iter().zip(answers).for_each(|(at, it)| replies[at] = it),
         Err(reason) => {
             let refused = replies.iter_mut().skip_while(|it| it.finality() != Finality::MayChange);
-            refused.for_each(|reply| *reply = Reply::Retry(reason));
+            refused.for_each(|reply| *reply = Reply::Retry(reason).into());
         }
     }
 }
@@ -46,10 +46,11 @@ async fn call_all(
     kind: Kind,
     calls: Vec<Call>,
     last_start: Instant,
-) -> Result<Vec<Reply>, RetryReason> {
+) -> Result<Vec<Sealed<Reply>>, RetryReason> {
     if calls.is_empty() {
         return Ok(Vec::new());
     }
+    let calls = Vec::from_iter(calls.into_iter().map(Sealed::from));
     let session = &loop {
         match session.prepay(kind, calls.len()) {
             Some(prepaid) => break prepaid,
@@ -57,11 +58,11 @@ async fn call_all(
             None => return Err(RetryReason::RateLimited),
         }
     };
-    let answer = async |call: Call| loop {
-        match session.call(call.clone()).await {
+    let answer = async |call: Sealed<Call>| loop {
+        match session.call(call.clone().open()).await {
             Reply::Retry(_) if Instant::now() < last_start => sleep(RETRY_AFTER).await,
             Reply::Retry(_) => return Err(RetryReason::NotStarted),
-            reply => return Ok(reply),
+            reply => return Ok(Sealed::from(reply)),
         }
     };
     stream::iter(calls).map(answer).buffered(CALLS_IN_FLIGHT).try_collect().await

@@ -120,7 +120,7 @@ impl Requests {
     ) {
         for (stream, answer) in answers.drain(..) {
             match self.open.get_mut(&stream) {
-                Some(Request::Called(..)) => self.answer(stream, answer.reply, protocol),
+                Some(Request::Called(..)) => self.answer(stream, answer.reply.open(), protocol),
                 Some(Request::Exchange(exchange)) => {
                     exchange.take_answer(answer);
                     woken.extend((woken.last() != Some(&stream)).then_some(stream));

@@ -184,8 +184,10 @@ impl Exchange {
             && replies.len() < BATCH_MAX
             && let Some(answer) = self.answers.pop_front()
         {
-            let reply =
-                proto::Reply { tag: answer.tag, kind: Some(wire::encode_reply(answer.reply)) };
+            let reply = proto::Reply {
+                tag: answer.tag,
+                kind: Some(wire::encode_reply(answer.reply.open())),
+            };
             bytes += reply.encoded_len();
             replies.push(reply);
         }

@@ -225,8 +225,8 @@ fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
         };
         let job =
             Job::ReadArchive(vec![(read, Scan::Feed(books.ledger.plan_feed(request).unwrap()))]);
-        let Done::ArchiveRead(mut done) = machine.run(job) else { panic!("another job was done") };
-        let ScanResult::Feed(excerpt) = done.remove(0).1? else { panic!("it is no feed") };
+        let Done::ArchiveRead(done) = machine.run(job) else { panic!("another job was done") };
+        let ScanResult::Feed(excerpt) = done.open().remove(0).1? else { panic!("it is no feed") };
         Some(excerpt.items.len())
     };
     assert_eq!(postings_read(), Some(800));

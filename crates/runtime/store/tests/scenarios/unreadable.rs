@@ -115,7 +115,7 @@ fn lookups_expire_while_a_read_hangs_and_each_is_answered_once() {
         let lookup = Lookup { partition: PARTITION, key, caller, token };
         machine.store().submit_within(Job::LookUp(vec![lookup]), Duration::from_millis(250));
         let done = catch_unwind(AssertUnwindSafe(|| machine.next()));
-        matches!(done, Ok(Ok(Done::LookedUp(it))) if it == [(lookup, LookupResult::Expired)])
+        matches!(done, Ok(Ok(Done::LookedUp(it))) if *it == [(lookup, LookupResult::Expired)])
     };
     let all_expire = (1_000..1_003).all(expires);
     swap();

@@ -8,6 +8,7 @@ use std::mem;
 use ledger::{
     AccountReport, AccountsCursor, AuditLog, CallRef, Epoch, MemberId, PartitionId, Quota,
 };
+use serde::Serialize;
 use service::{AccountList, Cursor, MemberReply, Reply};
 
 use super::HistoryQuery;
@@ -16,6 +17,7 @@ use crate::Config;
 use crate::message::{Query, Request, Response};
 use crate::outbox::Outbox;
 
+#[derive(Serialize)]
 pub(in crate::gateway) struct Accounts {
     member: MemberId,
     ledger: u64,

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use service::{BadCursor, Cursor, Reply};
 
 /// Makes and checks the cursors of one query.
+#[derive(Serialize)]
 pub(super) struct CursorCodec {
     placement: Placement,
     query: Vec<u8>,

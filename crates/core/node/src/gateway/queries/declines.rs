@@ -9,6 +9,7 @@
 use ledger::{
     CallRef, DeclinesRequest, DeclinesScanResult, MemberId, PartitionId, ScanResult, TimeSpan,
 };
+use serde::Serialize;
 use service::{Cursor, DeclineList, MemberReply, Reply};
 
 use super::HistoryQuery;
@@ -17,6 +18,7 @@ use crate::Config;
 use crate::message::{Query, Response};
 use crate::outbox::{Outbox, Source};
 
+#[derive(Serialize)]
 pub(in crate::gateway) struct Declines {
     member: MemberId,
     span: TimeSpan,

@@ -10,6 +10,7 @@ use ledger::{
     CallRef, CutoffNumber, FeedCursor, FeedItem, FeedRequest, FeedScanResult, Line, MemberId,
     Notice, PartitionId, Placement, ScanResult,
 };
+use serde::Serialize;
 use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply};
 
 use super::HistoryQuery;
@@ -17,6 +18,7 @@ use super::cursor::CursorCodec;
 use crate::message::{Query, Request, Response};
 use crate::outbox::{Outbox, Source};
 
+#[derive(Serialize)]
 pub(in crate::gateway) struct Feed {
     member: MemberId,
     codec: CursorCodec,
@@ -35,7 +37,7 @@ pub(in crate::gateway) struct Feed {
     is_live: bool,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize)]
 enum Stage {
     Asked,
     HasMore,
@@ -216,6 +218,17 @@ mod tests {
         assert!(
             matches!(reply_after(2), Some(Reply::Feed(it)) if it.more && it.postings.len() == 1)
         );
+    }
+
+    #[test]
+    #[should_panic(expected = "this node's memory is corrupt")]
+    fn a_page_whose_cursor_has_changed_while_it_waited_is_not_given() {
+        let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
+        let query = FeedQuery { member: 7.try_into().unwrap(), after: Cursor::default(), limit: 9 };
+        let mut feed = crate::Sealed::from(Feed::new(query, Caller::Operator, placement).unwrap());
+        feed.corrupt().completed.0 ^= 4;
+        let response = Response::Scanned(ScanResult::CursorLost.into());
+        feed.on_response(response, CallRef(0), &mut Outbox::new(NodeId(1), 1, 1, Time::ZERO));
     }
 
     #[test]

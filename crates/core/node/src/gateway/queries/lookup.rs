@@ -7,12 +7,14 @@ use ledger::{
     AccountId, CallRef, Epoch, PartitionId, Placement, StepDecision, StepKey, StepOutcome,
     TransferId,
 };
+use serde::Serialize;
 use service::{Caller, PaymentHistory, PaymentReply, Reply, RetryReason};
 
 use super::HistoryQuery;
 use crate::message::{Finding, Query, Request, Response, StepFinding};
 use crate::outbox::Outbox;
 
+#[derive(Serialize)]
 pub(in crate::gateway) struct Lookup {
     caller: Caller,
     placement: Placement,

@@ -12,7 +12,8 @@ mod lookup;
 mod statement;
 
 use ledger::{CallRef, PartitionId};
-use service::Reply;
+use serde::Serialize;
+use service::{Reply, Sealed};
 
 pub(super) use self::accounts::Accounts;
 pub(super) use self::declines::Declines;
@@ -34,4 +35,23 @@ pub(super) trait HistoryQuery: Send {
         origin: CallRef,
         outbox: &mut Outbox,
     ) -> Option<Reply>;
+}
+
+impl<Q: HistoryQuery + Serialize> HistoryQuery for Sealed<Q> {
+    fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool {
+        self.unchecked().involves(test)
+    }
+
+    fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
+        self.change(|query| query.start(origin, outbox))
+    }
+
+    fn on_response(
+        &mut self,
+        response: Response,
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        self.change(|query| query.on_response(response, origin, outbox))
+    }
 }

@@ -9,6 +9,7 @@
 use ledger::{
     CallRef, PartitionId, Rest, ScanResult, StatementRequest, StatementScanResult, TimeSpan,
 };
+use serde::Serialize;
 use service::{Caller, Reply, StatementPage, StatementQuery};
 
 use super::HistoryQuery;
@@ -17,6 +18,7 @@ use crate::Config;
 use crate::message::{Query, Response};
 use crate::outbox::{Outbox, Source};
 
+#[derive(Serialize)]
 pub(in crate::gateway) struct Statement {
     request: StatementRequest,
     /// What the first page said. A span that has ended since may have postings that it lacked.
