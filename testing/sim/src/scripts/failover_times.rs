@@ -146,14 +146,17 @@ fn cut_link_is_given_up_soon_after_the_timeout(world: &mut World) {
     world.expect_answers_within(ms(190), A);
 }
 
-/// The hosts of virtual machines stall them for up to 65 ms. `pause` adds up to 10 ms to that.
+/// The hosts of virtual machines stall them for up to 65 ms. `pause` adds up to 10 ms to that. The rest have
+/// their stall next, because a machine that stalls far more often than the others must give up its roles.
 fn short_stalls_cause_no_election(world: &mut World) {
     let elections = world.elections();
     for _ in 0..20 {
         let some = Nodes(world.rng.nonce());
         let stalled = world.rng.pick(&[A1, A, B, some]);
-        world.pause(stalled, ms(65));
-        world.wait(150..=200);
+        for stalled in [stalled, ALL - stalled] {
+            world.pause(stalled, ms(65));
+            world.wait(150..=200);
+        }
     }
     check!(world.elections() == elections, "a short stall has caused an election");
     check!(world.grant(W).number == 0, "a short stall has caused a grant");
