@@ -1,6 +1,6 @@
 # liveness-85: Four random runs fail
 
-**Status:** Three were the checks' errors, which are mended. The slow catch-up is open.
+**Status:** Fixed. Three were the checks' errors, and the slow catch-up was the product's.
 
 **Found by:** The simulator, at `1b93ef2e` and `45a28ac3`. All but the first have `--machines 3 --payments`.
 
@@ -31,8 +31,18 @@ a1's clock was 11 s ahead when it was cloned, and the original's went on to 20 s
 
 ## Seed 3001859: the logs grow past 50,000 epochs
 
-Two nodes were 5,000 entries behind, under readers that never pause, with 50 kB/s for catching up. The ledger served. It is not traced.
-The seed passes under protocol 19, where its faults meet other situations. That shows no fix.
+Two nodes were 5,000 entries behind, under readers that never pause, with 50 kB/s for catching up. The ledger served.
+
+**Cause.** A stream that is catching up earns as much credit as its log grows, and the budget on top. But each tick threw unused credit away, also while the stream waited for a read of the
+leader's disk. If the budget was small beside the growth, the stream lost more than the budget gave, and fell further behind for as long as the load lasted.
+
+**Fix.** Credit for the growth of about the last 80 ms carries over, and one read covers all the credit. With only this change, `45a28ac3` passes the seed. That run differs from its first catch-up on, so it proves less than the script does.
+
+**Test.** `replica_catches_up_from_a_slow_disk_although_the_log_outgrows_the_budget` failed 6 of 6 runs without the fix. It was not shown on real processes, whose reads are at least 256 kB.
+
+**Cost.** A stream can send 80 ms of the log's growth at once.
+
+## The three checks
 
 **Second reading.** A model that wrote none of this replayed the three seeds, and agreed with each proof. It noted that the excuse for a clone does not compare the two claims, which alone can lose nothing.
 

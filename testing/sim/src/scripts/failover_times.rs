@@ -13,6 +13,7 @@ use crate::clock::ms;
 use crate::coverage::Seen;
 use crate::failure::{check, fail};
 use crate::faults::FOR_EVER;
+use crate::invariants::group;
 use crate::nodes::*;
 use crate::trace::say;
 use crate::world::World;
@@ -31,6 +32,7 @@ scripts![
     silent_site_is_replaced_soon_after_the_timeout,
     cut_link_is_given_up_soon_after_the_timeout,
     short_stalls_cause_no_election,
+    replica_catches_up_from_a_slow_disk_although_the_log_outgrows_the_budget: ProductionRoles,
     node_that_is_far_behind_sends_its_clients_elsewhere,
     returning_node_sends_its_clients_elsewhere_until_its_archive_has_caught_up,
 ];
@@ -160,6 +162,24 @@ fn short_stalls_cause_no_election(world: &mut World) {
     }
     check!(world.elections() == elections, "a short stall has caused an election");
     check!(world.grant(W).number == 0, "a short stall has caused a grant");
+}
+
+/// A read of the leader's log often outlasts a tick.
+fn replica_catches_up_from_a_slow_disk_although_the_log_outgrows_the_budget(world: &mut World) {
+    let (tuning, usual) = (&mut world.setup.tuning.replication, replication::Tuning::default());
+    (tuning.catch_up_bytes_per_s, tuning.append_bytes_max) = (30_000, 100);
+    tuning.retain_absent_bytes = usual.retain_absent_bytes;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.slow_disks(DATA, ms(8));
+    world.kill(B3);
+    (0..10).for_each(|_| world.get_busy());
+    world.start(B3);
+    let deadline = world.now + ms(15_000);
+    while !world.partitions().all(|it| world.replicator(A1.id()).is_caught_up(B3.id(), group(it))) {
+        check!(world.now < deadline, "b3 does not catch up while the load lasts");
+        world.get_busy();
+    }
 }
 
 /// The node has not restarted. Its clients' calls would wait behind its replay.

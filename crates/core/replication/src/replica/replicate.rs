@@ -36,6 +36,8 @@ use crate::topology::{GroupId, NodeId};
 const JOIN_WITHIN: u64 = 4;
 /// A voter that lacks no more than this many committed entries is not throttled.
 const VOTERS_SPARED: u64 = 64;
+/// A stream keeps unused credit for as much as its log has grown in about this many ticks.
+const GROWTH_TICKS: u64 = 8;
 
 /// The leader's replication state for one follower, like `Progress` in other Raft libraries.
 pub struct FollowerStream {
@@ -70,6 +72,8 @@ struct Credit {
     /// How much has been credited during this tick, and during the last.
     this_tick: u64,
     last_tick: u64,
+    /// A decaying sum of what has been credited for the log's growth.
+    grown: u64,
     /// How many copies of a batch its convoy needed, if it has been the head of one during this tick.
     claims: u32,
     /// Whether it made a claim at the last tick, and so has been counted among those that share the budget.
@@ -77,7 +81,8 @@ struct Credit {
 }
 
 impl Credit {
-    /// An overdraft carries over to the next tick, but unused credit does not.
+    /// An overdraft carries over to the next tick. Unused budget does not, or it would go out in a burst. Credit for
+    /// the log's growth does, or a stream that often waits for the disk or the follower would fall ever further behind.
     fn earn(&mut self, cluster: &mut ClusterView, distance: Distance, log: &Log, tick: bool) {
         let now = (cluster.catch_up.earned(distance), log.appended_bytes());
         let before = self.counted.replace(now).unwrap_or(now);
@@ -85,11 +90,14 @@ impl Credit {
         let earned = growth + if self.has_share { now.0 - before.0 } else { 0 };
         self.this_tick += earned;
         if tick {
-            (self.bytes, self.last_tick) = (self.bytes.min(0), take(&mut self.this_tick));
+            self.bytes = self.bytes.min(self.grown as i64);
+            self.grown -= self.grown.div_ceil(GROWTH_TICKS);
+            self.last_tick = take(&mut self.this_tick);
             self.has_share = self.claims > 0;
             cluster.catch_up.claim(distance, take(&mut self.claims));
         }
         self.bytes += earned as i64;
+        self.grown += growth;
     }
 }
 
@@ -255,11 +263,11 @@ impl FollowerStream {
             // Read on past the start of the in-memory window. The window moves during the read, so
             // reads that stopped at its start would never reach it.
             let (to, tuning) = (source.log.applied().index + 1, cluster.tuning());
-            // One read covers a whole tick's budget, so that a slow disk does not keep a learner
-            // behind the growth of the log.
+            // One read covers the credit and a whole tick's budget, so that a slow disk does not keep
+            // a learner behind the growth of the log.
+            let due = self.credit.bytes.max(0) as u64 + self.credit.last_tick;
             let bytes_max =
-                self.credit.last_tick.min(tuning.in_flight_bytes_max).max(tuning.append_bytes_max)
-                    as usize;
+                due.min(tuning.in_flight_bytes_max).max(tuning.append_bytes_max) as usize;
             let read = LogRead { group: source.group, from: self.next, to, bytes_max };
             cluster.emit(Effect::ReadLog(read));
             self.reading = true;
