@@ -12,9 +12,11 @@ use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, revert_a2_after_only_b3_has_heard_of_it,
     settle_on_three_voters_and_freeze_two,
 };
+use super::helpers::P0;
 use super::power_losses::power_fails_and_the_witness_loses_its_last_writes;
 use super::recoveries::recover_without_risk;
 use crate::clock::ms;
+use crate::failure::check;
 use crate::faults::FOR_EVER;
 use crate::nodes::*;
 use crate::world::World;
@@ -52,7 +54,21 @@ known_issues![
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
     site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
     link_that_flaps_briefly_costs_one_pause => "flaps have each held a transfer up",
+    leader_that_stalls_twice_a_second_hands_over_within_500_ms => "a1 still leads",
+    site_that_stays_behind_while_leaders_change_keeps_few_fallbacks: ProductionRoles => "keeps [FallbackId",
 ];
+
+/// Until the second stall, the first looks like a hiccup, which must cause no election.
+fn leader_that_stalls_twice_a_second_hands_over_within_500_ms(world: &mut World) {
+    world.stutter(A1, world.rhythm(ms(60), ms(400)));
+    world.run(ms(500));
+    check!(world.leader(P0) != Some(A1.id()), "a1 still leads");
+}
+
+/// No finding covers the epochs between two leaders.
+fn site_that_stays_behind_while_leaders_change_keeps_few_fallbacks(world: &mut World) {
+    super::long_grants::stay_behind_through_changes_of_leader(world, 6);
+}
 
 /// The first flap looks like a single stall, which must not cost the second copy.
 fn link_that_flaps_briefly_costs_one_pause(world: &mut World) {

@@ -100,10 +100,18 @@ fn evicted_site_whose_halves_are_cut_apart_keeps_few_fallbacks(world: &mut World
 }
 
 fn site_that_stays_behind_in_one_partition_keeps_few_fallbacks(world: &mut World) {
+    stay_behind_through_changes_of_leader(world, 0);
+}
+
+pub(super) fn stay_behind_through_changes_of_leader(world: &mut World, changes: usize) {
     evict_site_b(world);
     let saved = follow(world);
     hold_first_partition(world);
     world.wait_about_a_second();
+    for drained in [A1, A2].into_iter().cycle().take(changes) {
+        world.drain(drained);
+        world.wait(1500..=1600);
+    }
     expect_few_fallbacks_through_many_checkpoints(world, FALLBACKS_MAX);
     lose_site_a_once_site_b_is_uneven(world, &saved);
 }

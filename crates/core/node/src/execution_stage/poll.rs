@@ -210,7 +210,9 @@ impl ExecutionStage {
 
     /// Starts the most urgent checkpoint, if it is due and no other is under way.
     fn checkpoint(&mut self) {
-        if self.replicas.values().any(Replica::is_checkpointing) {
+        if self.replicas.values().any(Replica::is_checkpointing)
+            || self.fallbacks.is_in_a_gap(self.outbox.now)
+        {
             return;
         }
         let (tuning, held, outbox) = (&self.config.tuning, self.replicas.len(), &self.outbox);

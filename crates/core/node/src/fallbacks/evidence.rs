@@ -8,6 +8,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use ledger::{Epoch, PartitionId};
 use replication::{Location, Site};
@@ -19,10 +20,12 @@ use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
 use crate::replica::{Replica, Replicas};
 use crate::status::StateTransfers;
-use crate::{Message, group};
+use crate::{Message, Time, group};
 
 /// Older spans in which a site was behind are forgotten, which can only make a disk keep more.
 const BEHIND_SPANS_MAX: usize = 16;
+/// Checkpoints wait while the last news of the own site is this old. A leader has a new finding within that time.
+const GAP: Range<Time> = Time::from_millis(50)..Time::from_secs(1);
 
 /// Consecutive epochs, of which there is at least one.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -112,8 +115,9 @@ pub(crate) struct Tracker {
     /// For each partition that this node has led, its finding, and the last epoch that it had logged
     /// before it found that.
     findings: BTreeMap<PartitionId, (Finding, Epoch)>,
-    /// What the disk was last told.
+    /// What the disk was last told, and when that last had a new fact.
     retention: Retention,
+    news_at: Option<Time>,
 }
 
 impl Tracker {
@@ -121,7 +125,13 @@ impl Tracker {
         let partitions = vec![PartitionEvidence::default(); partitions];
         let site = SiteEvidence { behind: Vec::new(), partitions };
         let sites = [site.clone(), site];
-        Self { sites, findings: BTreeMap::new(), retention: Retention::default() }
+        Self { sites, findings: BTreeMap::new(), retention: Retention::default(), news_at: None }
+    }
+
+    /// Whether the facts have just stopped coming. Each checkpoint in such a gap would keep one more fallback.
+    pub fn is_in_a_gap(&self, now: Time) -> bool {
+        self.retention.fallbacks.are_needed
+            && self.news_at.is_some_and(|at| GAP.contains(&now.saturating_sub(at)))
     }
 
     pub fn receive(&mut self, site: Site, heard: SiteEvidence) {
@@ -168,6 +178,7 @@ impl Tracker {
         let latest = evidence.recoverable().max(*recoverable);
         if site == own_site && (latest != *recoverable || evidence.behind != *behind) {
             (*recoverable, *behind) = (latest, evidence.behind.clone());
+            self.news_at = Some(outbox.now);
             outbox.disk(Job::KeepFallbacks(self.retention.clone()));
         }
     }
