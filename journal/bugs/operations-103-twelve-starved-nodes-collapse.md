@@ -1,6 +1,6 @@
 # operations-103: Twelve nodes that share too few cores collapse in an overload
 
-**Status:** Open on a machine that other work starves. On a quiet one the collapse no longer shows. It costs time, and no run that finished gave a wrong answer.
+**Status:** The elections are fixed. On a quiet machine the collapse no longer shows, and on one that other work starves the rate is still low. It costs time, and no run that finished gave a wrong answer.
 
 **Found by:** `meridian bench --machines 6 --rate 250000`, on one busy 32-core machine.
 
@@ -28,5 +28,9 @@ These are three runs of 8 s each, with 500,000 accounts, on a quiet machine with
 We did not run the code from before the changes there, so the quiet machine may deserve the credit. At a load of about 180 on 32 cores, twelve nodes held 12 to 30 elections in 3 s, and answered only 400 to 1,200 of 2,000 a second.
 That is no overload of their own, so no limit on calls can cure it. `meridian drill overload` has yet to be run at full size.
 
+## The elections
+A heartbeat's round trip passes about eight threads. If each waits 30 ms for a core, a healthy peer counts as dead. The failure timeout now [follows the stalls that most nodes share](../decisions/614-the-failure-timeout-follows-shared-stalls.md).
+
 ## Tests
+`machines_that_starve_for_longer_than_the_failure_timeout_remove_nothing` failed 6 of 6 runs without that.
 `commits_that_are_late_because_this_node_stalls_earn_no_room` and `overdue_calls_count_against_all_of_the_limit_but_its_lower_bound` test the changes. The collapse itself has none that is quick. The simulator's starved machines do not slow down with the work that they are given. The command above shows it.

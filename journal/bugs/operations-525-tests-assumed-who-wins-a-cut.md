@@ -1,6 +1,6 @@
 # operations-525: Tests of recovery assumed that site A wins a cut
 
-**Status:** Fixed. It was a fault of the tests.
+**Status:** Fixed in the tests, and later [in the product](liveness-611-site-b-won-a-cut.md).
 
 **Found by:** CI, twice.
 

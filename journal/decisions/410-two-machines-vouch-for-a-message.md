@@ -33,4 +33,4 @@ These are the medians of three runs of `meridian bench --seconds 8 --accounts 50
 | 12 at 250,000/s | 49 and 80 ms | 61 and 123 ms |
 | 6 at 600,000/s: answered | 361,000/s | 349,000/s |
 
-A model acting as a tester found one more cost. With five machines in a lone site, two cut links inside it pause the ledger for 1.2 s, where they took 0.1 s. Probably a node then hears only one other replica.
+A model acting as a tester found one more cost. With five machines in a lone site, two cut links inside it paused the ledger for 1.2 s, where they took 0.1 s. [liveness-612](../bugs/liveness-612-two-cuts-paused-a-large-lone-site.md) has the cause and the fix.

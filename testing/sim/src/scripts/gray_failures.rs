@@ -51,6 +51,11 @@ scripts![
     slow_site_among_busy_nodes_is_evicted,
     slow_disk_among_busy_nodes_is_sidelined,
     machines_that_starve_together_remove_nothing,
+    machines_that_starve_for_longer_than_the_failure_timeout_remove_nothing,
+    one_stall_of_one_connection_removes_nothing: ProductionRoles,
+    machine_that_loses_packets_is_sidelined: ProductionRoles,
+    mild_loss_removes_nothing,
+    two_cuts_inside_a_large_lone_site_cost_a_short_pause: ProductionRoles & FiveMachines,
     drained_site_is_not_left_to_serve_alone,
     sidelined_node_serves_when_it_is_needed,
     slow_witness_removes_nothing,
@@ -417,6 +422,66 @@ fn machines_that_starve_together_remove_nothing(world: &mut World) {
     }
     world.heal();
     world.expect_nothing_removed(ms(1200));
+}
+
+/// A heartbeat passes several threads, each of which waits for a core. The links' stalls stand for the others' waits.
+fn machines_that_starve_for_longer_than_the_failure_timeout_remove_nothing(world: &mut World) {
+    for node in (DATA & world.setup.nodes).iter() {
+        let (stop, run) = (world.rng.millis(35..=50), world.rng.millis(10..=30));
+        world.stutter(node.into(), world.rhythm(stop, run));
+    }
+    world.expect_nothing_removed(ms(1000));
+    for unlucky in [A1, B, A1] {
+        let silence = world.rng.millis(180..=220);
+        let rhythm = world.rhythm(silence, ms(9000));
+        world.impair(unlucky, ALL - unlucky, Impairment::Flapping(rhythm));
+        world.expect_nothing_removed(ms(1000));
+    }
+    world.kill(A1);
+    let is_replaced = |world: &World| world.leader(P0).is_some_and(|it| it != A1.id());
+    check!(world.run_until(ms(1500), is_replaced), "starving nodes keep a dead leader");
+}
+
+/// TCP waits for 200 ms if it loses the same packet twice, which at 1% happens every few seconds.
+fn one_stall_of_one_connection_removes_nothing(world: &mut World) {
+    for follower in [B1, B2, B3] {
+        let stall = world.rng.millis(200..=230);
+        world.impair(A1, follower, Impairment::Flapping(world.rhythm(stall, ms(60_000))));
+        let is_out = |world: &World| world.replicator(follower.id()).is_draining();
+        check!(!world.run_until(ms(1000), is_out), "{follower} has sent its clients away");
+        world.expect_nothing_removed(ms(500));
+    }
+}
+
+fn machine_that_loses_packets_is_sidelined(world: &mut World) {
+    let per_mille = world.rng.within(20..=100);
+    world.impair(B1, ALL, Impairment::Loss { per_mille, resent_within: ms(70) });
+    let is_sidelined = |_| {
+        world.watch(ms(200));
+        world.sidelined() == B1
+    };
+    check!((0..15).any(is_sidelined), "b1 keeps its clients");
+}
+
+/// Each connection stalls by itself, and the node behind it lags meanwhile.
+fn mild_loss_removes_nothing(world: &mut World) {
+    let (per_mille, resent_within) = (world.rng.within(5..=10), world.rng.millis(40..=70));
+    world.impair(A, B, Impairment::Loss { per_mille, resent_within });
+    world.expect_nothing_removed(ms(10_000));
+}
+
+/// A replica that is cut from its leader falls behind, and a machine then hears too few others to compare their messages.
+fn two_cuts_inside_a_large_lone_site_cost_a_short_pause(world: &mut World) {
+    world.kill(B);
+    world.expect_service();
+    world.wait(2000..=2100);
+    let mut machines: Vec<_> = (A & world.setup.nodes).iter().map(Nodes::from).collect();
+    let mut draw = || machines.swap_remove(world.rng.within(0..machines.len()));
+    for (one, other) in [(draw(), draw()), (draw(), draw())] {
+        world.cut(one, other);
+    }
+    let seen = world.watch(ms(2500));
+    check!(seen.gap <= ms(400), "the whole ledger has paused: {seen:?}");
 }
 
 /// An operator drains a site in order to work on it, and is told that both sites still save every transfer.

@@ -24,6 +24,7 @@ scripts![
     slow_site_under_the_threshold_votes_again,
     site_that_lags_now_and_then_votes_again,
     grant_goes_to_the_site_that_the_witness_hears_well,
+    site_a_wins_a_cut_although_it_is_busier: ProductionRoles,
     lone_site_keeps_its_leader_while_the_witness_is_down: ProductionRoles,
     handover_on_slow_disks_takes_one_election: ProductionRoles,
     witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters: ProductionRoles,
@@ -127,6 +128,18 @@ fn grant_goes_to_the_site_that_the_witness_hears_well(world: &mut World) {
     world.wait_about_a_second();
     world.cut(failing, ALL - failing);
     world.expect_service_at(DATA - failing);
+}
+
+/// After a hiccup, the first moments of a cut look like a link that flaps.
+fn site_a_wins_a_cut_although_it_is_busier(world: &mut World) {
+    world.slow_turns(A, ms(3));
+    world.wait(1000..=1100);
+    let hiccup = world.rng.millis(45..=60);
+    world.impair(A, B, Impairment::Flapping(world.rhythm(hiccup, ms(9000))));
+    world.wait(300..=600);
+    world.cut(A, B);
+    world.expect("a site gets the grant", |world| world.holder().is_some());
+    check!(world.holder() == Some(Site::A), "site B has won the cut");
 }
 
 /// A new leader could log nothing until the witness had stored its term.

@@ -12,6 +12,7 @@ use crate::health::report::{Meter, Part, Report, Samples};
 use crate::health::spell::Spell;
 use crate::health::verdict::{self, Member};
 use crate::liveness::clock::Time;
+use crate::liveness::peers::LATE_AFTER;
 use crate::topology::drain::DrainState;
 use crate::topology::group_config::REPLICAS_PER_SITE;
 use crate::topology::voters::NodeSet;
@@ -31,6 +32,8 @@ const EVICT_DESPITE_A_FAST_NODE_AFTER: Duration = Duration::from_secs(6);
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 /// No distance between two sites explains a longer round trip.
 const DISTANCE_MAX: Duration = Duration::from_millis(50);
+/// A heartbeat's round trip waits for about this many threads in turn, and on a starved machine each may stall.
+const STALLS_PER_ROUND_TRIP: u32 = 8;
 
 /// How long the entries of one replica wait.
 #[derive(Clone, Copy, Default)]
@@ -75,6 +78,8 @@ pub(super) struct Health {
     heard_across_at: Option<Time>,
     /// The sum of the logs' lengths, and when that last changed.
     logged: (u64, Option<Time>),
+    /// See `verdict::shared_stall`.
+    shared_stall: Duration,
     suspected_since: Option<Time>,
     slow_disks_since: Option<Time>,
     own: Probation,
@@ -107,15 +112,24 @@ impl ClusterView {
         let before = news(&self.health);
         self.note_traffic();
         self.note_steps();
+        self.note_hearing();
         if let Some(site) = self.site_of(self.me) {
             self.note_failed_leaders();
             self.take_samples(site, Waits::of_node(replicas), overdue);
             self.judge_self();
         } else {
-            self.note_hearing();
             self.judge_sites();
         }
+        let data = self.peers.alive().without(self.witness());
+        self.health.shared_stall = verdict::shared_stall(data.iter().map(|it| self.health_of(it)));
         before != news(&self.health)
+    }
+
+    /// How long a peer may be silent. While most machines starve, a silence is probably one more wait for a core, and
+    /// an election would only add work, and choose a leader that starves too.
+    pub(super) fn failure_timeout(&self) -> Duration {
+        let explained = (STALLS_PER_ROUND_TRIP * self.health.shared_stall).min(LATE_AFTER);
+        self.tuning.failure_timeout.max(explained)
     }
 
     /// The last report of a node, which for a peer may be old.
@@ -266,6 +280,7 @@ impl ClusterView {
             stalls,
             disk,
             execution: waits.execution,
+            is_log_held_up: self.is_held_up_by_the_link(site, self.health.leaders),
             network: within.into_iter().chain(across).map(beyond).min().unwrap_or_default(),
             link: across.map(beyond).unwrap_or_default(),
             commits: commits.map(beyond).unwrap_or_default(),
@@ -355,15 +370,20 @@ impl ClusterView {
     /// Whether to wait no longer for a site that votes, and is too slow at this moment.
     fn is_eviction_due(&self, site: Site, members: &[Member], threshold: Duration) -> bool {
         let link_late_for = self.health.late_link.length();
+        let too_slow_for = self.health.too_slow[site as usize].length();
         // The fault may be the other site's uplink, and the ledger would stop if that died.
         if !link_late_for.is_zero() && self.is_poorly_heard(site.other()) {
             return false;
         }
         if verdict::is_link_late(members) && !verdict::do_disks_outweigh_the_link(members) {
+            // If only the load spares the other site, it is no better placed, and the link may simply have been cut.
+            if self.sites_by_fitness()[0] == site && too_slow_for < self.failure_timeout() {
+                return false;
+            }
             // Answers are slow long before a growing queue reaches the threshold, and that time counts.
             return link_late_for >= EVICT_AFTER || verdict::is_link_failing(members, threshold);
         }
-        self.health.too_slow[site as usize].length()
+        too_slow_for
             >= match verdict::has_a_fast_node(members, site, threshold) {
                 true => EVICT_DESPITE_A_FAST_NODE_AFTER,
                 false => EVICT_AFTER,

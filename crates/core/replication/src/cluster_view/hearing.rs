@@ -1,4 +1,4 @@
-//! How well the witness hears each site.
+//! How well this node hears each peer, and so whose fault a gap is.
 //!
 //! A grant is never revoked, so the ledger stops if its holder's uplink dies. An uplink that loses packets
 //! troubles the link between the sites from both ends alike, and only the witness can tell whose it is.
@@ -12,6 +12,7 @@ use crate::health::gauge::{Gauge, LATE_FROM};
 use crate::health::report::Part;
 use crate::health::verdict::GAIN_MIN;
 use crate::liveness::clock::Time;
+use crate::topology::voters::NodeSet;
 use crate::topology::{Location, NodeId, Site};
 
 /// A shorter mean gap is what is left of a hiccup.
@@ -35,6 +36,18 @@ impl ClusterView {
         }
     }
 
+    /// Whether one of the other site's `leaders` is silent, and this node of `site` hears a neighbour too well for
+    /// that to be its own fault.
+    pub(super) fn is_held_up_by_the_link(&self, site: Site, leaders: NodeSet) -> bool {
+        let neighbours = self.topology.at(Location::Site(site)) & self.peers.alive();
+        (leaders & self.other_site()).iter().any(|node| !self.echo_overdue(node).is_zero())
+            && neighbours.without(self.me).iter().any(|it| self.mean_gap_us(it) <= NEGLIGIBLE_US)
+    }
+
+    fn mean_gap_us(&self, node: NodeId) -> u32 {
+        self.hearing.gaps.get(&node).map_or(0, |it| it.reading().mean_us)
+    }
+
     /// Whether this site's heartbeats have lately had far longer gaps than the other's.
     pub(super) fn is_poorly_heard(&self, site: Site) -> bool {
         self.gaps_of(site) > GAIN_MIN * self.gaps_of(site.other())
@@ -44,8 +57,7 @@ impl ClusterView {
     /// own stalls are not either.
     fn gaps_of(&self, site: Site) -> u64 {
         let unexplained = |node| {
-            let gap_us = self.hearing.gaps.get(&node).map_or(0, |it| it.reading().mean_us);
-            gap_us.saturating_sub(self.health_of(node)[Part::Stalls].mean_us)
+            self.mean_gap_us(node).saturating_sub(self.health_of(node)[Part::Stalls].mean_us)
         };
         let nodes = self.topology.at(Location::Site(site));
         let mut gaps: Vec<_> = nodes.iter().map(unexplained).collect();

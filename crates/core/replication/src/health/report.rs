@@ -20,6 +20,8 @@ const BUSY_FROM_OVERDUE: Duration = Duration::from_millis(10);
 const TICKS_SUMMED: u32 = 10;
 /// A later tick counts as this late, so that a hiccup or two make no node busy.
 const OVERDUE_MAX: Duration = Duration::from_millis(4);
+/// A lag that the link has caused counts only if it outlasts this. TCP waits for 200 ms if it loses one packet twice.
+const LAG_EXCUSED_FOR: Duration = Duration::from_millis(300);
 
 /// The status names these in the same order.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -108,6 +110,8 @@ pub struct Samples {
     pub stalls: (Duration, Duration),
     pub disk: Duration,
     pub execution: Duration,
+    /// Whether entries may be stuck on the link between the sites.
+    pub is_log_held_up: bool,
     pub network: Duration,
     pub link: Duration,
     pub commits: Duration,
@@ -131,6 +135,8 @@ pub struct Meter {
     /// `Part::Commits` again, but late only from the threshold on.
     over_threshold: Gauge,
     busy: Gauge,
+    /// How much of the present lag of execution has not been counted, if the link has caused it.
+    excused: Option<Duration>,
     /// How late the last few ticks were in all.
     overdue: Duration,
     commits: Excess,
@@ -148,8 +154,8 @@ impl Meter {
     /// Without a `threshold`, no site is ever evicted for being slow.
     pub fn note(&mut self, samples: Samples, now: Duration, threshold: Option<Duration>) {
         let span = now - std::mem::replace(&mut self.noted_at, now);
-        let Samples { stalls: (longest, stalled), disk, execution, network, link, commits, .. } =
-            samples;
+        let Samples { stalls: (longest, stalled), disk, network, link, commits, .. } = samples;
+        let execution = self.unexcused_lag(&samples, span);
         let [stalls, others @ ..] = &mut self.gauges;
         stalls.note_stalls(longest, stalled, span);
         for (gauge, sample) in others.iter_mut().zip([disk, execution, network, link, commits]) {
@@ -178,6 +184,20 @@ impl Meter {
         self.busy.note(DELAY_IF_BUSY * u32::from(is_busy), span, LATE_FROM);
     }
 
+    /// A link that loses packets stalls one connection after another. The node behind it is no worse than the rest.
+    fn unexcused_lag(&mut self, samples: &Samples, span: Duration) -> Duration {
+        let lag = samples.execution;
+        let excused = self.excused.take().or(samples.is_log_held_up.then_some(Duration::ZERO));
+        match excused {
+            Some(time) if lag.max(time) >= LAG_EXCUSED_FOR => {
+                self.gauges[Part::Execution as usize].note(lag, time, LATE_FROM);
+            }
+            Some(time) if lag >= LATE_FROM => self.excused = Some(time + span),
+            _ => {}
+        }
+        if self.excused.is_some() { Duration::ZERO } else { lag }
+    }
+
     pub fn forgive(&mut self) {
         self.gauges.iter_mut().chain([&mut self.over_threshold]).for_each(Gauge::forgive);
     }
@@ -190,5 +210,25 @@ impl Meter {
             link_flaps: self.flapping.contains(&self.noted_at),
             ..Report::default()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lag_that_the_link_has_caused_counts_in_full_once_it_lasts() {
+        let slow_after_ms = |is_log_held_up| {
+            let mut meter = Meter::default();
+            (10..1000).step_by(10).find(|&ms| {
+                let now = Duration::from_millis(ms);
+                let samples = Samples { execution: now, is_log_held_up, ..Samples::default() };
+                meter.note(samples, now, None);
+                meter.report()[Part::Execution].is_slow
+            })
+        };
+        assert!(slow_after_ms(false).is_some_and(|ms| ms < 200));
+        assert_eq!(slow_after_ms(true), Some(300));
     }
 }

@@ -60,6 +60,14 @@ fn delay_from_load<'a>(members: impl Iterator<Item = &'a Member>) -> u64 {
     delays.into_iter().nth_back(1).unwrap_or(0).into()
 }
 
+/// The length of the stalls that most nodes keep having, which is zero unless their machines are starved.
+pub fn shared_stall(reports: impl Iterator<Item = Report>) -> Duration {
+    let readings = reports.map(|it| it[Part::Stalls]);
+    let mut peaks: Vec<_> = readings.map(|it| if it.is_slow { it.peak_ms } else { 0 }).collect();
+    peaks.sort_unstable();
+    Duration::from_millis(peaks.iter().nth_back(peaks.len() / 2).map_or(0, |&it| it.into()))
+}
+
 /// Whether the node's execution lags by far more than the load explains.
 pub fn is_far_behind(members: &[Member], node: NodeId) -> bool {
     let own = members.iter().find(|it| it.node == node);
