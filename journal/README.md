@@ -367,7 +367,6 @@ These patches are not part of the product.
 - [What a confirmed payment costs to execute](experiments/step-cost/README.md)
 - [Three of the four data voters](experiments/three-of-four-voters/README.md)
 - [Withholding the requests that their senders say were declined](experiments/withholding/README.md)
-- [Scripts that pay as the owner](experiments/scripts-pay-as-the-owner/README.md)
 - [Refusing an unknown owner in the API](experiments/unknown-owners/refuse-in-the-api.patch)
 - [Waiting for the audit entry before a copy](experiments/audit-before-copy/wait-for-the-note.patch)
 - [Changing a backup's files relative to their directory](experiments/backup-openat/relative-to-the-directory.patch)

@@ -20,6 +20,10 @@ Each test was changed to pass beside a new wait or rule, and nothing took over w
 | `recovery_does_not_pay_..._while_the_witness_was_down` | Isolation hid whether the leader waits | No epoch may commit. A second script has the wait without the isolation |
 | The first test of `slow_links.rs` | An eviction could give the service, and only b1 was asked | No eviction, every node's view, and a transfer without b3 |
 | `slow_commits_do_not_cap_the_rate` | Transfers | A second script sends them with production's dedup window, and passes. So the cap was the simulator's |
+| The scripts' `pay` | An operator paid, whose audit entry adds an epoch that can hide a stale read | The owner pays |
+| The status's topology | Its check, when the node was split into stages | `status_never_has_an_older_topology_than_its_node` |
+| The simulator's links | They tell a gateway of each loss, and real ones may not | `transfer_that_a_link_drops_unnoticed_gets_retry_by_its_deadline` |
+| The faulty disk's salvage | Failed truncations | The long run injects them, although today's salvage truncates nothing |
 | A slow disk's 250 ms (F7) | It had become "about 500" | The manual and `drill slow-disk` say 250 again, and two scripts require it |
 | A slow machine's 500 ms, a flapping link's one pause, and three aims for speed | They had been reworded or dropped | Restored, with their misses. See [liveness-485](liveness-485-short-flaps-cost-two-pauses.md) |
 
@@ -32,7 +36,5 @@ A node that is sidelined while the disks are full must return and then answer, l
 ## Not done
 - **The cause of one failure of `a_time_ordered_id_that_has_left_the_disks_is_not_decided_again` is not known,** because its output was not kept. Its drill passed 18 of 18 runs on a busy machine:
   six plain, four on two cores, two on one core, and six with nodes frozen for over a second. On one core, its wait of 60 s for a deletion took about 40. That wait is the suspect, and now prints what the status waits for.
-- Most scripts still pay as an operator. [The change](../experiments/scripts-pay-as-the-owner/README.md) is written, and only partly tested.
-- The check of the status's topology is not restored. Since the split into stages, a status is made from the replicator's own topology, so the check could not fail.
-- `bench` still passes however slow it is, `drill upgrade` still times the switch at the node, and salvages get no failed truncations. Some safety rules still have no test of their own.
+- `bench` still passes however slow it is, and `drill upgrade` still times the switch at the node. Some safety rules still have no test of their own.
 - Rolling upgrades and rollback (O8) are still withdrawn. The list of promises marks that as broken.

@@ -20,6 +20,7 @@ FAULTS = [("rename", FREEZE)]
 if "FAULTDISK_CUTS" in os.environ:
     FAULTS += [(op, FREEZE) for op in ("fsync", "write", "mkdir")] + [("write", errno.ENOSPC)]
     FAULTS += [(op, errno.EIO) for op in ("fsync", "write", "rename", "mkdir", "open", "read", "stat")]
+    FAULTS += [("truncate", FREEZE), ("truncate", errno.EIO)]
 
 
 def damage_the_first_entry(log: Path) -> None:
@@ -71,7 +72,8 @@ def test_a_salvage_that_is_cut_short_at_any_call_loses_nothing(lab):
             disk.inject(op, "*", action, skip=skip)
             said = start()
             if not disk.fired():
-                assert skip, f"no {op} was seen"
+                # Today's salvage truncates nothing.
+                assert skip or op == "truncate", f"no {op} was seen"
                 break
             disk.heal()
             # After an error, the node may be started again on what the cache holds.

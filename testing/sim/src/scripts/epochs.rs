@@ -205,7 +205,7 @@ fn read_at_a_replica_that_is_one_epoch_behind(world: &mut World) {
     for round in 0..10 {
         world.quiesce();
         world.hold(|packet| append(packet, ALL, B3) && packet.partition() == Some(P1));
-        let payment = if round < 5 { world.pay(A1) } else { world.pay_as_the_owner(A1).0 };
+        let payment = if round < 5 { world.pay_as_an_operator(A1) } else { world.pay(A1) };
         world.reach("a1 answers", |world| world.is_answered(payment));
         let read = world.read(B3);
         world.wait(15..=20);

@@ -23,6 +23,7 @@ scripts![
     slow_commit_logs_a_transfer_once,
     unanswered_opening_is_sent_ever_more_seldom,
     transfers_that_a_leader_drops_are_sent_again,
+    transfer_that_a_link_drops_unnoticed_gets_retry_by_its_deadline: ProductionRoles,
     slow_commits_do_not_cap_the_rate,
     slow_commits_do_not_cap_the_rate_of_transfers: LongDedupWindow,
     flood_of_replays_does_not_take_one_whole_poll,
@@ -83,6 +84,19 @@ fn opening_is_told_of_its_refusal_although_every_commit_is_slow(world: &mut Worl
     let replies = [(); 6].map(|()| world.reply_to(B3, opening_over_the_quota()));
     let refusal = Reply::from(MemberReply::Refused(OwnRefusal::OverQuota));
     check!(replies.contains(&refusal), "it got {replies:?}");
+}
+
+/// A cut or lossy link tells the gateway at once. A real one whose queue is full does not.
+fn transfer_that_a_link_drops_unnoticed_gets_retry_by_its_deadline(world: &mut World) {
+    world.quiesce();
+    world.hold(|it| it.goes(B3, ALL) && matches!(it.message, Message::Commands(..)));
+    let (call, transfer) = world.pay_as_the_owner(B3);
+    world.run(world.setup.tuning.call_deadline + ms(50));
+    let reply = world.clients.reply(call);
+    check!(reply == Some(&Reply::Retry(RetryReason::OutcomeUnknown)), "it got {reply:?}");
+    world.hold(|_| false);
+    let reply = world.reply_to(B3, Call::Transfer(transfer));
+    check!(matches!(reply, Reply::Decided { .. }), "the second attempt got {reply:?}");
 }
 
 fn slow_commit_logs_a_transfer_once(world: &mut World) {

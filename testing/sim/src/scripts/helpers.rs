@@ -86,11 +86,16 @@ impl World<'_> {
 
     /// Sends a transfer that involves partition 0 alone.
     pub(super) fn pay(&mut self, gateway: Nodes) -> CallId {
+        self.pay_as_the_owner(gateway).0
+    }
+
+    /// An operator's transfer is followed at once by an epoch for the audit log, which can hide a stale read.
+    pub(super) fn pay_as_an_operator(&mut self, gateway: Nodes) -> CallId {
         let transfer = self.clients.workload.probe_transfer(P0);
         self.call(gateway.id(), Caller::Operator, Call::Transfer(transfer))
     }
 
-    /// Like `pay`, whose transfer is an operator's, and so is followed at once by an epoch for the audit log.
+    /// Like `pay`, and also returns the transfer.
     pub(super) fn pay_as_the_owner(&mut self, gateway: Nodes) -> (CallId, ledger::Transfer) {
         let transfer = self.clients.workload.probe_transfer(P0);
         let payer = self.invariants.reference(P0).ledger().account(transfer.debit);

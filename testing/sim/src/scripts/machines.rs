@@ -2,6 +2,7 @@
 //! keeps running, operators who race each other, and faults while a replica is moving.
 
 use replication::{Change, ChangeRefused, Site};
+use service::{Call, Reply};
 
 use super::helpers::{P0, append};
 use super::scripts;
@@ -29,7 +30,23 @@ scripts![
     power_fails_at_every_step_of_a_move,
     dead_machine_is_removed_only_once_there_is_a_fourth,
     node_sleeps_through_every_change,
+    status_never_has_an_older_topology_than_its_node,
 ];
+
+/// The call arrives before execution has been handed the news.
+fn status_never_has_an_older_topology_than_its_node(world: &mut World) {
+    let asked = world.rng.pick(&[A1, A2, B1]);
+    let version = |world: &World| world.replicator(asked.id()).topology().version();
+    world.kill(B3);
+    world.wait_about_a_second();
+    let (before, change) = (version(world), world.replacement_of(B3));
+    let is_accepted = world.ask(A1, &change).is_ok();
+    world.require("the change is accepted", is_accepted);
+    world.reach("the node knows of it", |world| version(world) > before);
+    let reply = world.reply_to(asked, Call::Status);
+    let is_new = matches!(&reply, Reply::Status(status) if status.topology_version > before);
+    check!(is_new, "the status has an old topology: {reply:?}");
+}
 
 fn dead_node_is_replaced_and_then_needed(world: &mut World) {
     let early = world.replacement_of(A2);
