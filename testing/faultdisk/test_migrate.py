@@ -16,6 +16,8 @@ from log_files import records_in
 # The short run takes only the oldest, whose migration has every step.
 RELEASE = "*" if "FAULTDISK_CUTS" in os.environ else "d1827beb"
 FROZEN = sorted(Path(__file__).parents[1].glob(f"frozen/{RELEASE}/seasoned.tar.xz"))
+# Their migration changes nothing, so there is nothing to cut off.
+HAVE_THIS_FORMAT = ["195606a9"]
 # It has checkpoints, a fallback and a recovery's plan.
 NODE = "b1"
 
@@ -48,7 +50,9 @@ def test_a_migration_that_is_cut_off_anywhere_ends_alike_when_it_is_run_again(
     shutil.copytree(disk.data, original)
     assert migrate(lab, disk) == 0
     expected = contents(disk.data)
-    assert expected != contents(original)
+    if expected == contents(original):
+        assert archive.parent.name in HAVE_THIS_FORMAT
+        return
 
     # What happens to the call, and how much of what is not durable survives the power loss.
     faults = [(FREEZE, 0), (FREEZE, 0.5), (FREEZE, 1), (errno.EIO, 0)]

@@ -243,6 +243,17 @@ class Lab:
 
         wait_for("fallbacks", pad)
 
+    def let_the_logs_settle(self) -> None:
+        """The audit log notes a payment after its answer, and the evicted site must have those notes too."""
+
+        def is_settled() -> bool:
+            before = self.call("/v1/audit", None)
+            time.sleep(2)
+            nodes = self.call("/v1/status", None)[1]["nodes"]
+            return before == self.call("/v1/audit", None) and not any(it["entries_behind"] for it in nodes)
+
+        wait_for("every node to have every entry", is_settled)
+
     def answers(self) -> list[Json]:
         """Asks everything that the ledger can tell, and sends every decided ID again."""
         answers = []
@@ -334,6 +345,7 @@ def main() -> None:
             lab.do_business()
             step()
         lab.do_business()
+        lab.let_the_logs_settle()
         lab.freeze({out / "seasoned.tar": ["nodes"]})
 
     with new_lab(program, "--partitions", 1, "--keep-local", "1MB") as lab:
