@@ -494,6 +494,22 @@ tests:
       - {eval_time: 10m, alertname: MeridianWitnessNotReady}
       - {eval_time: 10m, alertname: MeridianSiteTooWeak}
 
+  - name: a witness that looks ready at the start of each long write still pages
+    interval: 10s
+    input_series:
+      - series: 'meridian_peer_ready{node="a1", site="a", peer="witness", peer_site="witness"}'
+        values: 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1
+      - series: 'meridian_peer_up{node="a1", site="a", peer="witness", peer_site="witness"}'
+        values: 1x30
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: MeridianWitnessNotReady
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The witness answers but does not keep up, so neither site could take over.
+              runbook: docs/runbook.md#meridianwitnessnotready
+
   - name: the old view of a node that is cut off raises nothing
     interval: 1m
     input_series:

@@ -39,10 +39,11 @@ groups:
           summary: Site {{ $labels.site }} cannot reach the witness, so it could not take over.
           runbook: docs/runbook.md#meridianwitnessunreachable
 
+      # A disk counts as hung only once its present write has taken a second, so one sample proves little.
       - alert: MeridianWitnessNotReady
         expr: >-
-          max(meridian_peer_ready{peer_site="witness", site!="witness"} and meridian_peer_up == 1
-            unless on (node) meridian_mode{mode="unavailable"} == 1) == 0
+          max(avg_over_time(meridian_peer_ready{peer_site="witness", site!="witness"}[1m]) and meridian_peer_up == 1
+            unless on (node) meridian_mode{mode="unavailable"} == 1) < 0.75
         for: 2m
         labels: {severity: page}
         annotations:

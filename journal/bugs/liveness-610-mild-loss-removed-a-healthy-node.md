@@ -11,5 +11,6 @@ If that connection brings a leader's entries, the node behind it lags while its 
 
 **Tests.** Without the fix, `mild_loss_removes_nothing` failed 11 of 20 runs, and `one_stall_of_one_connection_removes_nothing` 3 of 6.
 `machine_that_loses_packets_is_sidelined` and `a_lag_that_the_link_has_caused_counts_in_full_once_it_lasts` limit the excuse.
+In a lab whose connection from a1 to b1 stalled for 210 ms every three seconds, two runs got 11 and 15 answers `draining` before the fix, and two got none after it.
 
 **Cost.** A node whose only fault is a lossy path to one leader in the other site keeps its clients, who share its short waits. It still answers `retry` after 130 ms of silence.

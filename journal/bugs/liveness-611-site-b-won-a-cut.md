@@ -11,4 +11,4 @@ So it evicted site A, and every partition needed an election.
 
 **Test.** `site_a_wins_a_cut_although_it_is_busier` failed 20 of 20 runs without the fix.
 
-**Cost.** If the link is failing and only site A is busy, the eviction comes 130 ms later, or at the next flap.
+**Cost.** If the link is failing and only site A is busy, the eviction comes 130 ms later, or at the next flap. Short flaps that are over half a second apart then evict nothing, as when both sites are busy.

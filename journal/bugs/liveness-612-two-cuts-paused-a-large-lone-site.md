@@ -9,6 +9,6 @@ The leader hands over to a replica that reaches all three, but it first waited f
 
 **Fix.** It waits for only 30 ms if its site is large, it has just lost a replica there, and only two are left.
 
-**Test.** `two_cuts_inside_a_large_lone_site_cost_a_short_pause` failed 18 of 20 runs without the fix.
+**Test.** `two_cuts_inside_a_large_lone_site_cost_a_short_pause` failed 18 of 20 runs without the fix. In three labs each, the tester's script paused for 1.1 to 1.2 s before it, and for 0.1 to 0.2 s after it.
 
 **Cost.** In such a site, a connection that is silent for 160 ms causes a handover.
