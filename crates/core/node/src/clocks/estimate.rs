@@ -78,12 +78,12 @@ impl Estimate {
         clocks.sort_unstable_by_key(|it| it.time);
         let (median, _) =
             middle(clocks.iter().filter(is_prompt)).filter(|&(_, count)| count >= 2)?;
-        let mut agreeing = clocks.iter().filter(|it| it.agrees_with(median));
+        let agreeing = clocks.iter().filter(|it| it.agrees_with(median));
         let site_agrees = |is_own| agreeing.clone().any(|it| it.is_in_own_site == is_own);
-        let is_confirmed =
-            agreeing.clone().any(|it| it.is_confirmed) || site_agrees(true) && site_agrees(false);
+        let has_confirmed_clock = agreeing.clone().any(|it| it.is_confirmed && it.confirms(median));
+        let is_confirmed = has_confirmed_clock || site_agrees(true) && site_agrees(false);
         let outvotes_one_clock =
-            agreeing.any(|it| it.is_confirmed) && witness.is_some_and(|it| it.agrees_with(median));
+            has_confirmed_clock && witness.is_some_and(|it| it.agrees_with(median));
         let mut estimate = Self { earliest: median, latest: median, is_confirmed };
         if let Some(witness) = witness
             && (!is_confirmed || estimate.is_behind(ledger_time) && witness.may_reach(ledger_time))
@@ -97,7 +97,7 @@ impl Estimate {
         for is_own in [true, false] {
             let site = clocks.iter().filter(|it| it.is_in_own_site == is_own);
             let Some(time) = opinion(site.clone(), median) else { continue };
-            let has_support = witness.map_or(!is_confirmed, |it| {
+            let has_support = witness.map_or(!has_confirmed_clock, |it| {
                 it.agrees_with(time) && it.distance_ms(time) < it.distance_ms(median)
             });
             // One fast clock must delay nothing.

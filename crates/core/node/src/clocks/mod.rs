@@ -69,6 +69,8 @@ pub(crate) struct Clocks {
     remembered: Option<Reading>,
     /// See [`ClockReport::is_confirmed`].
     is_confirmed: bool,
+    /// When a jump was last taken for a correction. The witness's earlier answers are about another time.
+    corrected_at: Time,
     /// Whether there was no time at the last tick, for lack of the witness's clock.
     awaits_witness: bool,
     own_site: NodeSet,
@@ -186,6 +188,7 @@ impl Clocks {
             && let Some(time) = self.confirmation_of(reading).or_else(|| self.witness_to(reading))
         {
             self.steady.iter_mut().for_each(|steady| steady.set(time));
+            self.corrected_at = now;
             (reading.steady_clock, reading.is_confirmed, self.is_confirmed) = (time, false, false);
         }
         self.own = Some((me, reading));
@@ -497,7 +500,7 @@ impl Clocks {
             time: reading.advanced_to(now).wall_clock,
             slack_ms: Some(round_trip.as_millis() as u64),
             is_in_own_site: false,
-            is_confirmed: reading.is_confirmed,
+            is_confirmed: reading.is_confirmed && reading.heard_at > self.corrected_at + round_trip,
         })
     }
 

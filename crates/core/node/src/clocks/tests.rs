@@ -482,6 +482,17 @@ fn the_witness_confirms_no_time_that_the_other_site_has_since_contradicted() {
 }
 
 #[test]
+fn the_witnesss_word_for_a_clock_does_not_outlast_a_change_of_that_clock() {
+    let mut cluster = Cluster::start_alone(0);
+    cluster.run();
+    (cluster.leads_ms, cluster.witness_lead_ms) = ([-DAY; 6], None);
+    cluster.nodes[4..].fill_with(|| Some(Clocks::new(3)));
+    cluster.run();
+    cluster.witness_lead_ms = Some(0);
+    cluster.expect(-DAY, Some(Cause::SitesDisagree));
+}
+
+#[test]
 fn a_larger_site_that_starts_under_a_second_ahead_does_not_take_the_time_along() {
     let mut cluster = Cluster::start([0, 0, 0, 900, 900, 900]);
     for stopped in [2, 1] {
@@ -501,6 +512,15 @@ fn a_site_that_starts_under_a_second_behind_leaves_the_time_since_in_doubt() {
             assert_eq!(latest, Some(cluster.true_time()));
         }
     }
+}
+
+#[test]
+fn one_right_clock_puts_a_slow_site_in_doubt_until_the_witness_is_heard() {
+    let mut cluster = Cluster::start([0, 0, 0, -900, -900, -900]);
+    cluster.nodes[1..3].fill_with(|| None);
+    cluster.witness_lead_ms = None;
+    cluster.run();
+    assert!(cluster.nodes.iter().flatten().all(|it| it.doubt_for_steps(cluster.now).is_some()));
 }
 
 #[test]
