@@ -108,11 +108,14 @@ impl Replica {
         // No follower can be sent a damaged entry. Compact past it, so that those who need it fetch
         // a checkpoint instead.
         let base = needed.max(catch_up.unreadable.take_if(|index| *index <= own).unwrap_or(0));
-        if base > log.base().index || base == log.base().index && self.storage.has_older_entries {
-            self.storage.has_older_entries = false;
+        let older = &mut self.storage.older_entries_after;
+        if base > log.base().index || base == log.base().index && older.is_some() {
+            *older = None;
             catch_up.milestones.retain(|&(index, _)| index >= base);
             self.raft.mut_store().compact(base);
             self.storage.compact_below = Some(base + 1);
+        } else if older.is_some_and(|it| it < base) {
+            (*older, self.storage.compact_below) = (Some(base), Some(base + 1));
         }
     }
 

@@ -418,3 +418,24 @@ fn a_site_that_comes_back_empty_from_a_power_loss_is_not_waited_for() {
     world.run(12 * SECOND);
     assert_whole(&mut world);
 }
+
+/// Those entries would keep old segments of the archive on the disk, for as long as the ledger is idle.
+#[test]
+fn a_restarted_replica_drops_the_stored_entries_that_every_peers_checkpoint_covers() {
+    let (mut world, group) = (world(), GroupId(0));
+    let checkpoint = |world: &mut World, node| world.machine(node).disk.checkpoints[&group].0.index;
+    world.run(SECOND);
+    world.kill(&[6]);
+    world.run(SECOND);
+    let checkpoints = world.machine(5).disk.checkpoints.clone();
+    world.run(SECOND);
+    (world.proposing, world.checkpointing) = (false, false);
+    world.run(SECOND);
+    world.kill(&[3]);
+    world.machine(6).disk.checkpoints = checkpoints;
+    world.start(&[3, 6]);
+    world.run(3 * SECOND);
+    let oldest = checkpoint(&mut world, 6);
+    assert!(oldest < checkpoint(&mut world, 3));
+    assert_eq!(world.machine(3).disk.logs[&group].1[0].index, oldest + 1);
+}

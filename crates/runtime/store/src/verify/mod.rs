@@ -39,11 +39,15 @@ pub fn running(
     on_step: &mut OnStep,
 ) -> ReplicaCheck {
     let mut pacer = Pacer::new(&storage.control, bytes_per_second);
-    let on_step = &mut |part, len| pacer.spend(len).and_then(|()| on_step(part, len));
     let partition = proof.partition();
+    let find_files =
+        || storage.get(partition).ok_or_else(|| io::Error::other("it is no longer here"));
+    // A replica that moves away waits until its files are let go, and the whole check can take hours.
+    let on_step = &mut |part, len| {
+        pacer.spend(len).and_then(|()| on_step(part, len)).and_then(|()| find_files().map(drop))
+    };
     Reader::new(&storage.data_dir, partition, on_step).check(|reader| {
-        let partition_files =
-            storage.get(partition).ok_or_else(|| io::Error::other("it is no longer here"))?;
+        let partition_files = find_files()?;
         let (held, files) = partition_files.checkpoints.open_afresh();
         for (place, (file, held)) in
             files.into_iter().zip(held.iter().flat_map(Stack::files)).enumerate()

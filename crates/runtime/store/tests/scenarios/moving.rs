@@ -60,7 +60,7 @@ fn a_crash_at_any_step_of_leaving_leaves_a_folder_that_can_take_the_partition_ag
 }
 
 #[test]
-fn a_partition_that_leaves_stays_whole_for_a_verification_under_way() {
+fn a_partition_that_leaves_ends_its_verification_which_reports_no_damage() {
     let (machine, books, _) = Machine::with_history(20_000);
     let (store, mut leaves) = (machine.store(), true);
     let check = store.check(Proof::begin(books.ledger.image(), || {}), u64::MAX, &mut |_, _| {
@@ -73,6 +73,7 @@ fn a_partition_that_leaves_stays_whole_for_a_verification_under_way() {
         }
         Ok(())
     });
-    assert!(check.evidence.is_some() && check.damage.is_empty(), "{:?}", check.error);
+    assert!(check.damage.is_empty(), "{:?}", check.damage);
+    assert_eq!(check.error.as_deref(), Some("it is no longer here"), "the move has waited");
     assert!(matches!([machine.next(), machine.next()], [Ok(Done::Released(_)), Ok(Done::Held(_))]));
 }
