@@ -20,6 +20,7 @@ Only announcing an unknown loss after every restore would cover that, and would 
 
 ## Tests
 `a_restore_announces_the_loss_that_its_backup_followed`, and `a_restore_announces_a_loss_that_was_found_after_its_backup`, which failed without the second part. Both use real processes.
+`a_restore_announces_a_loss_that_only_the_old_nodes_knew_of` is expected to fail.
 
 ## Cost
 The manifest has one more field in that case, and the same bytes otherwise. `status` may write one small file.

@@ -15,9 +15,11 @@ The directory is then exactly what it honestly was earlier, and the command look
 It does not fail, because a second directory may rightly hold older backups.
 
 Another host has no such record, and the audit log is lost with the cluster. Nothing is then left that could show the deletion.
+Whoever deletes a backup can also put back every other file as it was, so a mark in the earlier backup would not help. The restore then has the same inputs as if the later backup had never been taken, and in that history it must succeed.
 
 ## Tests
 `a_restore_does_not_take_an_older_backup_because_the_newest_was_deleted`, on real processes. Without the fix, the restore succeeded.
+`a_host_that_took_no_backup_notices_that_the_newest_was_deleted` is expected to fail.
 
 ## Cost
 A restore from a directory that does not have the host's last backup needs `--backup`.

@@ -461,3 +461,22 @@ fn an_unanswered_opening_does_not_take_the_number_that_a_lost_site_gave_to_anoth
         assert_eq!(account["member"], json!(logged.get(1)), "{account}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the restore hides the loss")]
+    fn a_restore_announces_a_loss_that_only_the_old_nodes_knew_of() {
+        let dir = lose_an_invoice_on_all_disks_but_one();
+        resume_without_the_disk_of_a3(&dir);
+        until(|| dir.spawn("backup take --to backups --cluster lab.json").finish().0 == Some(0));
+        lab(&dir, &["start a3"]);
+        until(|| {
+            crate::monitoring::get(&dir, "b1", "/metrics").1.contains("\nmeridian_transfers_lost 1")
+        });
+        lab(&dir, &["restore --from backups"]);
+        let loss = dir.cluster().predecessor.unwrap().loss;
+        assert_eq!(loss, config::Loss::Unknown, "the restore hides the loss");
+    }
+}

@@ -254,13 +254,8 @@ fn after_a_loss_no_member_takes_the_number_of_anothers_lost_account() {
 fn a_recovery_does_not_promise_that_nothing_is_lost_if_its_host_has_backed_up_more() {
     let dir = three_banks();
     yes(&dir, "verify --wait 60");
-    let shell = |script| {
-        let status =
-            std::process::Command::new("sh").args(["-ec", script]).current_dir(dir.path()).status();
-        assert!(status.unwrap().success());
-    };
     lab(&dir, &["kill all"]);
-    shell("cp -a nodes earlier");
+    shell(&dir, "cp -a nodes earlier");
     lab(&dir, &["up"]);
     yes(&dir, "transfer --debit 1 --credit 2 --amount 5");
     dir.succeed(TAKE);
@@ -268,7 +263,7 @@ fn a_recovery_does_not_promise_that_nothing_is_lost_if_its_host_has_backed_up_mo
     lab(&dir, &["kill all"]);
     let verdict = || yes(&dir, "recover --lost a1 --dry-run")["verdict"].to_string();
     assert!(verdict().contains("No acknowledged transfer can be lost"), "{}", verdict());
-    shell("rm -r nodes; mv earlier nodes");
+    shell(&dir, "rm -r nodes; mv earlier nodes");
     assert!(verdict().contains("may be LOST, because the survivors have less"), "{}", verdict());
 }
 
@@ -331,8 +326,44 @@ fn a_return_that_was_given_up_can_be_used_up_after_a_restore() {
     assert_eq!(yes(&dir, "balance 2")["balance"], "60");
 }
 
+fn shell(dir: &TestDir, script: &str) {
+    let status =
+        std::process::Command::new("sh").args(["-ec", script]).current_dir(dir.path()).status();
+    assert!(status.unwrap().success());
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "the older backup was restored unasked")]
+    fn a_host_that_took_no_backup_notices_that_the_newest_was_deleted() {
+        let dir = three_banks();
+        dir.succeed(TAKE);
+        dir.succeed(TAKE);
+        lab(&dir, &["kill all"]);
+        fs::remove_dir_all(dir.path().join("backups/000002")).unwrap();
+        fs::remove_file(dir.path().join(format!("last-backup-{}.epoch", dir.cluster().id)))
+            .unwrap();
+        let stopped = "--stopped a1,a2,a3,b1,b2,b3,witness";
+        let restore = format!("restore --from backups --succeeds lab.json {stopped} {ELSEWHERE}");
+        assert!(dir.spawn(&restore).finish().0 != Some(0), "the older backup was restored unasked");
+    }
+
+    #[test]
+    #[should_panic(expected = "the recovery hides the loss")]
+    fn a_recovery_notices_that_every_disk_is_an_earlier_copy() {
+        let dir = three_banks();
+        yes(&dir, "verify --wait 60");
+        lab(&dir, &["pause all", "kill all"]);
+        shell(&dir, "cp -a nodes earlier");
+        lab(&dir, &["up"]);
+        yes(&dir, "transfer --debit 1 --credit 2 --amount 5");
+        lab(&dir, &["kill all"]);
+        shell(&dir, "rm -r nodes; mv earlier nodes");
+        let verdict = yes(&dir, "recover --dry-run")["verdict"].to_string();
+        assert!(verdict.contains("LOST"), "the recovery hides the loss");
+    }
 
     /// This member names no ledger in its request, so nothing tells it of the restore.
     #[test]

@@ -26,8 +26,8 @@ impl Cluster {
         let LedgerChanged { old, new, loss } = change;
         let predecessor = (loss != Loss::Unknown).then_some(Predecessor { ledger: old, loss });
         *self = Self { id: new, predecessor, ..self.with_machines_of(status)? };
-        // Only a recovery loses nothing. After any other change, there may have been a ledger in between.
-        self.recoveries.extend((loss == Loss::Nothing).then_some((old, new)));
+        // After an unknown loss, there may have been a ledger in between.
+        self.recoveries.extend(predecessor.map(|it| (it.ledger, new)));
         Ok(())
     }
 
