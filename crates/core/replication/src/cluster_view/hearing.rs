@@ -36,12 +36,12 @@ impl ClusterView {
         }
     }
 
-    /// Whether one of the other site's `leaders` is silent, and this node of `site` hears a neighbour too well for
+    /// Whether one of the other site's `leaders` is silent, and this node of `site` hears its neighbours too well for
     /// that to be its own fault.
     pub(super) fn is_held_up_by_the_link(&self, site: Site, leaders: NodeSet) -> bool {
         let neighbours = self.topology.at(Location::Site(site)) & self.peers.alive();
         (leaders & self.other_site()).iter().any(|node| !self.echo_overdue(node).is_zero())
-            && neighbours.without(self.me).iter().any(|it| self.mean_gap_us(it) <= NEGLIGIBLE_US)
+            && neighbours.without(self.me).iter().all(|it| self.mean_gap_us(it) <= NEGLIGIBLE_US)
     }
 
     fn mean_gap_us(&self, node: NodeId) -> u32 {
