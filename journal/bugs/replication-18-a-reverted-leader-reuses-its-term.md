@@ -1,7 +1,7 @@
 # replication-18: A leader that is reverted with its memory logs other entries under the same term and index
 
-**Status:** Partly fixed. The copy is noticed if news of a later answer reaches it, or, since [decision 147](../decisions/147-a-process-that-has-lost-time-begins-again.md), if it has lost over a second.
-The arguments below that nothing more can be done hold only for a copy that sees no lost time, and [whose hypervisor does not tell it](../decisions/407-ask-the-hypervisor-about-clones.md).
+**Status:** Fixed for one copied machine, by [wide quorums](../decisions/530-wide-quorums.md), which has the tests and the cost. [What is left](replication-531-what-a-copy-can-still-do.md) takes two machines, or concerns only a time.
+The arguments below that nothing more can be done assumed that any three voters must serve.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 

@@ -1,7 +1,7 @@
 # replication-5: A virtual machine that was reverted with its memory voted at once, on its old disk
 
-**Status:** Partly fixed. The copy is noticed if news of a later answer reaches it, or, since [decision 147](../decisions/147-a-process-that-has-lost-time-begins-again.md), if it has lost over a second.
-The arguments below that nothing more can be done hold only for a copy that sees no lost time, and [whose hypervisor does not tell it](../decisions/407-ask-the-hypervisor-about-clones.md).
+**Status:** Fixed for one copied machine, by [wide quorums](../decisions/530-wide-quorums.md), which has the tests and the cost. [What is left](replication-531-what-a-copy-can-still-do.md) takes two machines, or concerns only a time.
+The arguments below that nothing more can be done assumed that any three voters must serve.
 
 **Found by:** The reviewing models of `eb8aab4`.
 

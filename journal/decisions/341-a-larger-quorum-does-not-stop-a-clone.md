@@ -1,6 +1,6 @@
 # 341: A larger quorum does not stop a cloned voter
 
-**Status:** Tried, and not kept. [The patch](../experiments/three-of-four-voters/README.md) is saved.
+**Status:** Tried, and not kept. [The patch](../experiments/three-of-four-voters/README.md) is saved. [Decision 530](530-wide-quorums.md) has since built two copies in each site.
 
 ## Problem
 A voter or a leader that is reverted with its memory, and loses no time, can be all that two quorums share ([replication-5](../bugs/replication-5-reverted-machine-votes-at-once.md)).

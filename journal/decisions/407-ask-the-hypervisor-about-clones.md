@@ -10,8 +10,8 @@ A process that is cloned or reverted with its memory, and loses no time, can los
 | Option | Verdict |
 |---|---|
 | [Three of four voters](341-a-larger-quorum-does-not-stop-a-clone.md) | Built. It still loses a transfer |
-| Two copies in each site | Not built, and still left to try. It cannot help against a cloned witness, and a site that takes over must hear from every replica that a commit may have used |
-| The witness's position as a second holder | Not built, and still left to try. It cannot help against a cloned witness either, and every answer would wait for a round trip and an fsync there |
+| Two copies in each site | [Built since](530-wide-quorums.md). It cannot help against a cloned witness, and a site that takes over must hear from every replica that a commit may have used |
+| The witness's position as a second holder | Built since, for a site whose learner is away. It cannot help against a cloned witness either, and every answer would wait for a round trip and an fsync there |
 | The VM generation ID | Linux gives it only to its random number generator. Some kernels send an event, but only after the copy has begun to run |
 | **The generation counter of the VMClock device** | Chosen. The hypervisor changes it before the copy runs, for a voter, a leader and the witness alike |
 

@@ -57,6 +57,11 @@ struct Args {
     /// Remove a safety rule from the simulated nodes, which should make runs fail
     #[arg(long, value_name = "RULE", value_parser = rule())]
     without: Option<Rule>,
+    // This shows the harm that a rule prevents with fewer faults. It is off because no real node runs so. Use it with
+    // --without. There is no gain to measure. See journal/decisions/530-wide-quorums.md.
+    /// Remove the wide quorums as well, so that any majority of the voters commits and elects
+    #[arg(long)]
+    bare_majorities: bool,
     /// Give each site this many machines; most scripts need three [default: three to six, drawn
     /// from the seed]
     #[arg(long, value_name = "N")]
@@ -136,6 +141,7 @@ fn run(args: &Args) -> Report {
         script,
         production_roles: args.production_roles,
         payments: args.payments,
+        bare_majorities: args.bare_majorities,
         ..Plan::default()
     };
     let plans = match args.script.as_deref() {

@@ -24,6 +24,8 @@ pub struct Plan {
     pub script: Option<&'static Script>,
     /// A safety rule to switch off, in order to see the checks fail without it.
     pub removed: Option<Rule>,
+    /// Whether to switch the wide quorums off as well, which can hide the absence of another rule.
+    pub bare_majorities: bool,
     /// How many machines each site has, for clusters larger than the seed would draw.
     pub machines: Option<u32>,
     /// Whether the roles are placed as in production. Otherwise they rotate from partition to
@@ -57,6 +59,8 @@ impl Plan {
             setup.tuning.dedup_window = ledger::Partition::DEDUP_WINDOW;
         }
         setup.tuning.replication.removed = self.removed;
+        setup.tuning.replication.bare_majorities =
+            self.bare_majorities || self.script.is_some_and(Script::needs_bare_majorities);
         let mut world = World::new(setup, seed, &mut trace);
         say!(world, Events, "{:?}", world.setup);
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
@@ -102,8 +106,9 @@ impl Plan {
         let machines = self.machines.iter().map(|machines| format!(" --machines {machines}"));
         let roles = if self.production_roles { " --production-roles" } else { "" };
         let payments = if self.payments { " --payments" } else { "" };
+        let bare = if self.bare_majorities { " --bare-majorities" } else { "" };
         format!(
-            "meridian-sim --seed {seed}{}{roles}{payments}",
+            "meridian-sim --seed {seed}{}{bare}{roles}{payments}",
             script.chain(removed).chain(machines).collect::<String>()
         )
     }

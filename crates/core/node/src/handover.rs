@@ -87,6 +87,7 @@ pub(crate) enum Order {
     Send(NodeId, Message),
     Propose(Proposal),
     Health(GroupId, ExecutionHealth),
+    AllowExcuses,
     Ask(CallId, Question),
     /// An input that was given to execution, which takes no other until it has been answered.
     Input(Input),

@@ -29,6 +29,7 @@ pub(crate) struct ReplicatorProxy {
     /// The round of the calls that arrive now, and whether any has.
     round: Round,
     has_arrivals: bool,
+    has_allowed_excuses: bool,
     /// The `made_at` that replication was last told of.
     echoed: Time,
     /// How many bytes of one log replication hands over before it waits to hear that they were taken.
@@ -72,6 +73,7 @@ impl ReplicatorProxy {
             orders: Vec::new(),
             round: Round(1),
             has_arrivals: false,
+            has_allowed_excuses: false,
             echoed: made_at,
             window_bytes,
         }
@@ -194,6 +196,12 @@ impl ReplicatorProxy {
 
     pub fn set_execution(&mut self, group: GroupId, health: ExecutionHealth) {
         self.order(Order::Health(group, health));
+    }
+
+    pub fn allow_excuses(&mut self) {
+        if !mem::replace(&mut self.has_allowed_excuses, true) {
+            self.order(Order::AllowExcuses);
+        }
     }
 
     pub fn topology(&self) -> &Arc<Topology> {

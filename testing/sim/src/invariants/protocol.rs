@@ -268,12 +268,17 @@ impl World<'_> {
         });
         let in_both_sites =
             holders.count() >= 3 && !(holders & A).is_empty() && !(holders & B).is_empty();
+        // A voter that lacks what a majority has could not be elected anyway.
+        let is_majority = leader
+            .halves
+            .iter()
+            .all(|half| 2 * half.those(|it| holders.has(it)).len() > half.len());
         let in_granted_site =
             self.view(node).grant.holder().map(Nodes::of_site).is_some_and(|site| {
                 let live_voters = (voters(leader) & site).those(|voter| leader.up.has(voter));
                 site.has(node)
                     && (holders & site).count() >= 2
-                    && (live_voters - holders).is_empty()
+                    && ((live_voters - holders).is_empty() || is_majority)
             });
         invariant!(
             self,

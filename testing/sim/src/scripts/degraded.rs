@@ -23,7 +23,7 @@ scripts![
     holder_is_cut_from_the_witness_as_reads_arrive,
     holder_reaches_the_other_site_and_not_the_witness,
     holder_reaches_only_one_machine_of_the_other_site,
-    new_leader_hears_of_the_witness_only_through_the_other_site,
+    new_leader_hears_of_the_witness_only_through_the_other_site: BareAtFirst,
     site_dies_and_then_the_leader_restarts,
     site_dies_and_then_a_leader_with_a_lagging_follower,
     voters_follow_a_machine_that_comes_and_goes,
@@ -125,7 +125,7 @@ fn site_dies_and_then_the_witness(world: &mut World) {
     world.expect_service();
 }
 
-/// The site waits both for contact and for the change of leader to be stored. Any witness ends both.
+/// The site waits both for contact and for an election. Any witness ends both.
 fn site_dies_and_then_the_witness_and_then_a_leader(world: &mut World) {
     lose_site_b(world);
     world.stop_load();
@@ -139,7 +139,7 @@ fn site_dies_and_then_the_witness_and_then_a_leader(world: &mut World) {
         world.expect("the read has a reply", |world| world.clients.reply(read).is_some());
         let reply = world.clients.reply(read);
         check!(matches!(reply, Some(Reply::Retry(_))), "{gateway} has answered {reply:?}");
-        world.expect_reason(gateway, "the witness to store the change of leader");
+        world.expect_reason(gateway, "witness to come back: too few voters are in contact");
     }
     if world.rng.percent(50) {
         world.swap_disk(W.id(), BadDisk::Empty);

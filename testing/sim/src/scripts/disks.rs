@@ -16,7 +16,7 @@ use crate::world::World;
 scripts![
     leader_has_a_bad_disk,
     witness_has_a_bad_disk,
-    two_voters_have_bad_disks,
+    two_voters_have_bad_disks: BareAtFirst,
     voter_and_witness_have_bad_disks,
     only_sites_leader_has_a_bad_disk,
     witness_forgets_the_grant,

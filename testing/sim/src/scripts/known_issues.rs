@@ -9,8 +9,7 @@ use replication::Site;
 use super::corruptions::expect_no_wrong_balance;
 use super::degraded::lose_site_b;
 use super::duplicates::{
-    clone_with_memory, quiesce_and_take_snapshot, revert, revert_a2_after_only_b3_has_heard_of_it,
-    settle_on_three_voters_and_freeze_two,
+    clone_with_memory, quiesce_and_take_snapshot, revert, take_snapshots_after,
 };
 use super::helpers::P0;
 use super::power_losses::power_fails_and_the_witness_loses_its_last_writes;
@@ -45,11 +44,9 @@ known_issues![
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
     power_fails_after_a_recovery_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
-    reverted_voter_meets_only_peers_that_it_never_answered_since: ProductionRoles => "without the committed entry",
-    reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
-    reverted_voter_votes_before_the_news_of_its_answers_arrives: ProductionRoles => "without the committed entry",
-    reverted_voter_takes_over_with_its_site: ProductionRoles => "without the committed entry",
-    reverted_leader_meets_a_quorum_that_it_never_answered_since: ProductionRoles => "differs from the reference",
+    reverted_leader_gives_no_early_settlement_time: ProductionRoles => "before its transfer was sent",
+    two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
+    two_slow_machines_of_a_site_cause_no_slow_answers: RotatingRoles => "over 0ns",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
     site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
@@ -99,61 +96,33 @@ fn node_whose_wrong_balance_fits_its_check_value_does_not_report_it(world: &mut 
     expect_no_wrong_balance(world, |world, account| world.corrupt_balance(B3.id(), account));
 }
 
-/// a1 and b1 reach the others, but freeze a few milliseconds after the snapshot.
-fn reverted_voters_peers_freeze_before_they_tell_of_its_answers(world: &mut World) {
-    let (snapshot, others) = (quiesce_and_take_snapshot(world, A2), A3 | B2 | B3 | W);
-    world.cut(A2, others);
-    settle_on_three_voters_and_freeze_two(world);
+/// Nobody that a1 meets has heard from it since the snapshot, so it goes on by its own timers.
+fn reverted_leader_gives_no_early_settlement_time(world: &mut World) {
+    let snapshot = quiesce_and_take_snapshot(world, A1);
+    world.cut(ALL, ALL);
+    world.wait(700..=750);
     revert(world, snapshot);
-    world.reconnect(A2, others);
-    world.expect_refusal_at(B2);
-}
-
-/// From the snapshot until after the revert, the others hear nothing from a1, a2 and b1. To them and to
-/// a2, that is the same as if a2 had only been frozen, in which case they must serve.
-fn reverted_voter_meets_only_peers_that_it_never_answered_since(world: &mut World) {
-    let (snapshot, others) = (quiesce_and_take_snapshot(world, A2), A3 | B2 | B3 | W);
-    world.cut(A1 | A2 | B1, others);
-    settle_on_three_voters_and_freeze_two(world);
-    revert(world, snapshot);
-    world.reconnect(A2, others);
-    world.expect_refusal_at(B2);
-}
-
-/// Three of the four data voters commit, and the grant then goes to site B. To that site and the witness, this
-/// is the same as if site A had died, in which case they must serve. So no larger quorum without a grant helps.
-fn reverted_voter_takes_over_with_its_site(world: &mut World) {
-    let (snapshot, others) = (quiesce_and_take_snapshot(world, B1), B2 | B3 | W);
-    world.cut(A | B1, others);
+    world.repair_links();
     world.pay_until_settled(A1);
-    world.kill(A);
-    world.wait(20..=30);
-    revert(world, snapshot);
-    world.reconnect(B1, others);
-    world.expect_refusal_at(B2);
 }
 
-/// b3 has the news, and is back a second after a2. Until then, the others cannot tell this from a dead b3.
-fn reverted_voter_votes_before_the_news_of_its_answers_arrives(world: &mut World) {
-    revert_a2_after_only_b3_has_heard_of_it(world);
-    world.reconnect(A2, B2 | W);
-    world.wait_about_a_second();
-    world.reconnect(B3, A2 | B2 | W);
-    world.expect_refusal_at(B2);
-}
-
-/// From the snapshot until after the revert, a2 and b2 hear from nobody else. To them and to a1, that is the
-/// same as if a1 had only been frozen, in which case the three of them must serve.
-fn reverted_leader_meets_a_quorum_that_it_never_answered_since(world: &mut World) {
-    let (snapshot, others) = (quiesce_and_take_snapshot(world, A1), A2 | B2 | B3);
+/// To a2, b1 and the three others, this is the same as if a1 and b2 had died, in which case they must serve.
+fn two_reverted_machines_are_all_that_two_quorums_share(world: &mut World) {
+    let (snapshots, others) =
+        (take_snapshots_after(world, [A2, B1], |it| it.quiesce()), A3 | B3 | W);
     world.cut(ALL - others, others);
     world.pay_until_settled(A1);
-    world.pause(ALL - others, FOR_EVER);
+    world.pause(A1 | B2, FOR_EVER);
+    world.cut(A2, B1);
     world.wait(20..=30);
-    revert(world, snapshot);
-    world.reconnect(A1, others);
-    world.pay(A1);
-    world.expect_refusal_at(A1);
+    snapshots.into_iter().for_each(|snapshot| revert(world, snapshot));
+    world.reconnect(A2 | B1, A2 | B1 | others);
+    world.expect_refusal_at(B3);
+}
+
+/// Each commit needs a second machine of that site, or the witness.
+fn two_slow_machines_of_a_site_cause_no_slow_answers(world: &mut World) {
+    super::gray_failures::expect_no_slow_answers_beside_two_slow_machines_of_a_site(world);
 }
 
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had

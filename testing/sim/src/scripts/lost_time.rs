@@ -17,13 +17,13 @@ use crate::nodes::*;
 use crate::world::World;
 
 scripts![
-    slowly_reverted_voter_meets_only_peers_that_it_never_answered_since: ProductionRoles,
-    slowly_reverted_voters_peers_freeze_before_they_tell_of_its_answers,
-    slowly_reverted_voter_meets_a_candidate_before_the_news_of_its_answers_arrives: ProductionRoles,
-    slowly_reverted_leader_meets_a_quorum_that_it_never_answered_since: ProductionRoles,
+    slowly_reverted_voter_meets_only_peers_that_it_never_answered_since: ProductionRoles & BareMajorities,
+    slowly_reverted_voters_peers_freeze_before_they_tell_of_its_answers: BareMajorities,
+    slowly_reverted_voter_meets_a_candidate_before_the_news_of_its_answers_arrives: ProductionRoles & BareMajorities,
+    slowly_reverted_leader_meets_a_quorum_that_it_never_answered_since: ProductionRoles & BareMajorities,
     witness_is_cloned_from_an_older_snapshot_during_a_cut,
-    reverted_voter_has_only_its_own_clock_to_go_by: ProductionRoles,
-    voter_is_reverted_to_just_after_the_pause_for_its_snapshot: ProductionRoles,
+    reverted_voter_has_only_its_own_clock_to_go_by: ProductionRoles & BareMajorities,
+    voter_is_reverted_to_just_after_the_pause_for_its_snapshot: ProductionRoles & BareMajorities,
     frozen_node_begins_again_once,
     node_is_frozen_again_and_again,
     every_machine_is_frozen,

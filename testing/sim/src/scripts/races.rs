@@ -18,7 +18,7 @@ scripts![
     learner_holds_the_only_full_log,
     learner_wins_with_a_forgotten_vote,
     learner_commits_with_a_forgotten_acknowledgement,
-    voter_that_lost_an_entry_is_asked_to_vote,
+    voter_that_lost_an_entry_is_asked_to_vote: BareAtFirst,
     acknowledgement_is_forgotten_before_the_commit,
     acknowledgement_of_an_old_incarnation_arrives_late,
     two_voters_forget_acknowledgements_that_the_leader_has,

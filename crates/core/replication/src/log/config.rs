@@ -43,6 +43,8 @@ pub enum Control {
     /// The empty entry with which a leader begins its term. It changes only the log's `History`, so
     /// nothing waits for it to take effect.
     Elected { incarnation: u64 },
+    /// The new value of `Voters::excused`. It is logged only from rules 6.
+    Excused([bool; 2]),
 }
 
 impl Control {
@@ -85,10 +87,11 @@ impl LogConfig {
             Control::Close { number } => self.closed = number,
             Control::RecoveryEntry { .. } | Control::Elected { .. } => {}
             Control::Voters(incoming) => {
-                self.voters = Voters { incoming, outgoing: self.voters.incoming };
+                self.voters = Voters { incoming, outgoing: self.voters.incoming, ..self.voters };
                 self.possible_voters = self.possible_voters | incoming;
             }
             Control::ConfChangeDone => self.possible_voters = self.voters.all(),
+            Control::Excused(excused) => self.voters.excused = excused,
             Control::Vacated { begun } => self.vacated = begun,
             Control::Topology(ref topology) => self.topology = topology.version(),
         }

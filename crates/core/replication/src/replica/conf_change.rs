@@ -107,9 +107,16 @@ impl Replica {
         let shrunk = (voters & self.group_config.site(self.site.other())).is_empty();
         let alone = if shrunk { !returned } else { self.may_shrink(cluster, leader) };
 
+        if let Some(step) = self.end_excuses(leader) {
+            return Some(step);
+        }
         let wanted = self.wanted_voters(cluster, leader, alone);
-        if wanted != voters && Voters::simple(wanted).is_quorum(leader.peers.caught_up()) {
+        let next = Voters { incoming: wanted, outgoing: wanted, ..self.log_config.voters };
+        if wanted != voters && cluster.is_quorum(self.group, next, leader.peers.caught_up()) {
             return Some(Control::Voters(wanted));
+        }
+        if let Some(step) = self.excuse(cluster, leader) {
+            return Some(step);
         }
         (returned && !shrunk && self.is_covered(cluster) && cluster.tuning().keeps(Rule::Grant))
             .then_some(Control::Close { number: cluster.grant().number })

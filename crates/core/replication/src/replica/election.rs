@@ -18,6 +18,7 @@ use crate::grant::Grant;
 use crate::liveness::clock::Time;
 use crate::replica_status::{Backlog, ReplicaStatus};
 use crate::topology::NodeId;
+use crate::topology::voters::NodeSet;
 
 /// Each term that ends without a leader lengthens the backoff, up to this multiple.
 const BACKOFF_FACTOR_MAX: u64 = 8;
@@ -28,9 +29,11 @@ pub struct Election {
     leaderless: Option<(Time, u64)>,
     quiet_until: Time,
     newest_term: u64,
-    /// Whether a candidate of the site that holds the grant has just shown a shorter log than this one. It
-    /// is likely to need this vote, and so is not worth waiting for.
-    outruns_a_candidate: bool,
+    /// The peers that have granted the last request for votes, whether or not they are voters.
+    pub supporters: NodeSet,
+    /// Whether nobody is worth waiting for. Either this replica has just pulled the longest log, or a candidate of
+    /// the site that holds the grant has shown a shorter one, and is likely to need this vote.
+    has_next_turn: bool,
 }
 
 impl Election {
@@ -44,8 +47,8 @@ impl Election {
             .is_some_and(|(since, _)| cluster.now() >= since + cluster.tuning().lag_limit)
     }
 
-    pub fn note_shorter_candidate(&mut self) {
-        self.outruns_a_candidate = true;
+    pub fn take_next_turn(&mut self) {
+        self.has_next_turn = true;
     }
 
     pub fn wait(&mut self, until: Time) {
@@ -79,7 +82,7 @@ impl Replica {
         {
             self.election.wait(cluster.now() + 3 * cluster.tuning().heartbeat_interval);
         }
-        let is_next = std::mem::take(&mut self.election.outruns_a_candidate)
+        let is_next = std::mem::take(&mut self.election.has_next_turn)
             && self.raft.state != StateRole::Candidate;
         let Some(ahead) = self.place_in_line(cluster, &own) else {
             if self.has_missed_voters_that_need_a_grant(cluster, &own) {

@@ -60,6 +60,7 @@ impl Replica {
         }
         self.after_sync.forget(node);
         self.acks.forget(node);
+        self.election.supporters = self.election.supporters.without(node);
         self.raft
             .mut_prs()
             .get_mut(node.0.into())

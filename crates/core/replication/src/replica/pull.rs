@@ -54,15 +54,20 @@ impl Replica {
             status.last.max(status.durable) <= last && (status.reaches_floor || is_witness)
         };
         let votes: NodeSet = peers().filter(would_vote).map(|(node, _)| node).collect();
-        let could_win = self.log_config.voters.is_quorum(votes.with(self.me))
+        let could_win = self.is_quorum(cluster, votes.with(self.me))
             && self.restart_recovery.allows_vote_for(last);
-        if !self.election.drags_on(cluster) || could_win {
+        if could_win {
             return None;
         }
         let (node, status) = peers()
             .filter(|(node, status)| self.group_config.data().has(*node) && status.has_cluster_data)
             .max_by_key(|(_, status)| status.last)?;
-        (status.last > last && !cluster.could_commit(self.group, node, status)).then_some(node)
+        // A learner's turn comes last, and it would only have to hand over.
+        let voters = self.log_config.voters.all();
+        let is_better_placed = voters.has(self.me) && !voters.has(node);
+        let is_stuck =
+            self.election.drags_on(cluster) && !cluster.could_commit(self.group, node, status);
+        (status.last > last && (is_better_placed || is_stuck)).then_some(node)
     }
 
     /// The index through which entries are known to be committed, and so are never replaced.
@@ -145,6 +150,9 @@ impl Replica {
         self.drain_raft(cluster);
         let matched = previous.index + entries.len() as u64;
         let has_advanced = std::mem::replace(&mut self.pull.matched, matched) < matched;
+        if first_new.is_some() && self.log().last() == last {
+            self.election.take_next_turn();
+        }
         if has_advanced {
             self.pull_entries(cluster);
         }

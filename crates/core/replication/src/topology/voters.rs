@@ -5,7 +5,7 @@ use std::ops::{BitAnd, BitOr, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::topology::NodeId;
+use crate::topology::{NodeId, Site};
 
 /// A set of nodes, as a bitmap indexed by node ID.
 #[derive(Clone, Copy, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -86,14 +86,42 @@ impl fmt::Debug for NodeSet {
 
 /// The voters of a Raft configuration. The two sets differ only during joint consensus.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(from = "StoredVoters", into = "StoredVoters")]
 pub struct Voters {
     pub incoming: NodeSet,
     pub outgoing: NodeSet,
+    /// For each site, whether its learner is left out of the wide quorums: see `wide_quorum`.
+    pub excused: [bool; 2],
+}
+
+/// No node has the ID 0, so that bit of each set holds one site's excuse. A ledger that has never excused a learner
+/// thus has the bytes that it had before rules 6.
+#[derive(Deserialize, Serialize)]
+struct StoredVoters {
+    incoming: u64,
+    outgoing: u64,
+}
+
+impl From<Voters> for StoredVoters {
+    fn from(Voters { incoming, outgoing, excused: [a, b] }: Voters) -> Self {
+        Self { incoming: incoming.0 | u64::from(a), outgoing: outgoing.0 | u64::from(b) }
+    }
+}
+
+impl From<StoredVoters> for Voters {
+    fn from(StoredVoters { incoming, outgoing }: StoredVoters) -> Self {
+        let excused = [incoming, outgoing].map(|bits| bits & 1 == 1);
+        Self { incoming: NodeSet(incoming & !1), outgoing: NodeSet(outgoing & !1), excused }
+    }
 }
 
 impl Voters {
     pub fn simple(nodes: NodeSet) -> Self {
-        Self { incoming: nodes, outgoing: nodes }
+        Self { incoming: nodes, outgoing: nodes, excused: [false; 2] }
+    }
+
+    pub fn excuses(self, site: Site) -> bool {
+        self.excused[site as usize]
     }
 
     pub fn is_joint(self) -> bool {

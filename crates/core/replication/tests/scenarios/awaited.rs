@@ -46,7 +46,11 @@ fn a_leader_that_waits_for_a_dead_witness_lets_it_be_replaced() {
     world.kill(SITE_B);
     world.run(2 * SECOND);
     world.kill(WITNESS);
-    world.kill(&[1]);
+    world.proposing = false;
+    world.run(100 * MS);
+    world.node(2).campaign(GroupId(0));
+    world.run(100 * MS);
+    world.proposing = true;
     world.run(SECOND);
     let overview = world.node(2).overview();
     let awaited = overview.waiting_for;

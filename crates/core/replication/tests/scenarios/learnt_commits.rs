@@ -15,8 +15,12 @@ use crate::{SECOND, voters};
 const GROUP: GroupId = GroupId(0);
 const DATA: &[u8] = &[1, 2, 3, 4, 5, 6];
 
-fn idle_world(removed: Option<Rule>) -> World {
-    let mut world = World::founded(Tuning { removed, ..Tuning::default() });
+fn idle_world() -> World {
+    idle_world_with(Tuning::default())
+}
+
+fn idle_world_with(tuning: Tuning) -> World {
+    let mut world = World::founded(tuning);
     world.proposing = false;
     world.run(100 * MS);
     world
@@ -58,13 +62,17 @@ fn drain(world: &mut World, name: &str) {
 /// Checks that an uncommitted entry is handed out without the rule, and is not with it.
 #[track_caller]
 fn check(rule: Rule, hands_out: fn(&mut World) -> bool) {
-    assert!(!hands_out(&mut idle_world(None)), "an uncommitted entry was handed out");
-    assert!(hands_out(&mut idle_world(Some(rule))), "the scenario does not need {rule:?}");
+    assert!(!hands_out(&mut idle_world()), "an uncommitted entry was handed out");
+    // The wide quorums would hide the rule's absence.
+    let bare =
+        |removed| idle_world_with(Tuning { removed, bare_majorities: true, ..Tuning::default() });
+    assert!(!hands_out(&mut bare(None)), "only the wide quorums keep the entry back");
+    assert!(hands_out(&mut bare(Some(rule))), "the scenario does not need {rule:?}");
 }
 
 #[test]
 fn followers_learn_of_a_commit_that_the_leader_never_hears_of() {
-    let mut world = idle_world(None);
+    let mut world = idle_world();
     world.lose(|_, to, packet| to == 1 && packet.group().is_some());
     let index = propose(&mut world);
     world.run(5 * MS);
@@ -79,7 +87,7 @@ fn followers_learn_of_a_commit_that_the_leader_never_hears_of() {
 #[test]
 fn no_replica_waits_for_its_own_disk_or_for_any_one_other() {
     for &stalled in DATA {
-        let mut world = idle_world(None);
+        let mut world = idle_world();
         world.machine(stalled).sync_time = 100 * MS;
         let index = propose(&mut world);
         world.run(5 * MS);
@@ -221,7 +229,7 @@ fn a_follower_that_cannot_learn_of_a_commit_is_told_at_once() {
         world.cut(&[3], SITE_B);
         world.run(SECOND);
     };
-    let needs_the_witness = |world: &mut World| append_only_to(world, &[3, 4, 7]);
+    let needs_the_witness = |world: &mut World| append_only_to(world, &[2, 3, 4, 7]);
     let has_not_stored_a_change_of_voters = |world: &mut World| {
         world.machine(3).sync_time = SECOND;
         drain(world, "b2");
@@ -230,7 +238,7 @@ fn a_follower_that_cannot_learn_of_a_commit_is_told_at_once() {
     let faults: [fn(&mut World); 4] =
         [serves_alone, hears_too_few_voters, needs_the_witness, has_not_stored_a_change_of_voters];
     for (number, fault) in faults.into_iter().enumerate() {
-        let mut world = idle_world(None);
+        let mut world = idle_world();
         fault(&mut world);
         let index = propose(&mut world);
         for _ in 0..400 {
@@ -246,7 +254,7 @@ fn a_follower_that_cannot_learn_of_a_commit_is_told_at_once() {
 /// Nodes 4 and 5 know of the leader's answers only to node 6's earlier process, so they vouch for no append.
 #[test]
 fn the_leader_announces_a_commit_at_once_if_too_few_voters_vouch_for_it() {
-    let mut world = idle_world(None);
+    let mut world = idle_world();
     world.cut(&[6], &[4, 5]);
     world.kill(&[6]);
     world.start(&[6]);

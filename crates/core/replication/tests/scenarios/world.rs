@@ -279,7 +279,7 @@ impl World {
                 self.earlier_file.as_ref().filter(|it| it.machine(NodeId(node)).is_some());
             let (topology, tuning) =
                 (earlier.unwrap_or(&self.topology).clone(), self.tuning.clone());
-            let replicator = Replicator::start(
+            let mut replicator = Replicator::start(
                 NodeId(node),
                 topology,
                 tuning,
@@ -288,6 +288,7 @@ impl World {
                 checkpoints,
                 self.now,
             );
+            replicator.allow_excuses();
             let machine = self.machine(node);
             machine.applied =
                 disk.checkpoints.iter().map(|(&group, &(_, count))| (group, count)).collect();

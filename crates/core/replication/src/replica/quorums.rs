@@ -1,0 +1,132 @@
+//! Holds raft-rs back until a majority is also a wide quorum: see `topology::wide_quorum`.
+//!
+//! raft-rs knows only majorities of the voters. So a candidate keeps its votes from it until they are enough, and a
+//! leader takes back any advance of the commit index that is too early, before anything has seen it.
+//!
+//! Invariant: while the log has an excuse that has not taken effect, a quorum must be wide both with and without it.
+//! Some replicas may go by the one, and some by the other.
+
+use raft::StateRole;
+use raft::eraftpb::{self, MessageType};
+
+use super::Replica;
+use super::leader::Leader;
+use crate::cluster_view::ClusterView;
+use crate::log::config::Control;
+use crate::rules::Rule;
+use crate::topology::voters::{NodeSet, Voters};
+use crate::topology::{NodeId, Site};
+
+impl Replica {
+    pub(super) fn is_wide_quorum(&self, cluster: &ClusterView, nodes: NodeSet) -> bool {
+        let voters = self.log_config.voters;
+        let pending = self.log().controls_after(self.committed_here()).filter_map(|it| match it {
+            (_, Control::Excused(excused)) => Some(Voters { excused, ..voters }),
+            _ => None,
+        });
+        pending.chain([voters]).all(|voters| cluster.is_wide_quorum(self.group, voters, nodes))
+    }
+
+    pub(super) fn is_quorum(&self, cluster: &ClusterView, nodes: NodeSet) -> bool {
+        self.log_config.voters.is_quorum(nodes) && self.is_wide_quorum(cluster, nodes)
+    }
+
+    /// The index through which this leader counts the node's acknowledgement.
+    pub(super) fn matched(&self, node: NodeId) -> u64 {
+        self.raft.prs().get(node.0.into()).map_or(0, |progress| progress.matched)
+    }
+
+    /// Takes back as much of a leader's new commit index as no wide quorum has.
+    pub(super) fn limit_commit(&mut self, cluster: &ClusterView) {
+        let by_majority = self.raft.raft_log.committed;
+        let before = self.leader.as_ref().map_or(by_majority, |leader| leader.committed);
+        if by_majority == before {
+            return;
+        }
+        let nodes = self.group_config.all();
+        let is_held = |&index: &u64| {
+            self.is_wide_quorum(cluster, nodes.those(|node| self.matched(node) >= index))
+        };
+        let earlier = || {
+            let indexes = nodes.iter().map(|node| self.matched(node));
+            indexes.filter(|index| (before + 1..by_majority).contains(index)).filter(is_held).max()
+        };
+        // Counting commits no entry of an earlier term, as in figure 8 of the Raft paper.
+        let committed = Some(by_majority)
+            .filter(is_held)
+            .or_else(earlier)
+            .filter(|&index| self.raft.raft_log.match_term(index, self.raft.term))
+            .unwrap_or(before);
+        self.raft.raft_log.committed = committed;
+        self.leader.iter_mut().for_each(|leader| leader.committed = committed);
+    }
+
+    /// If raft-rs has asked the voters for their votes, begins a new count, and asks the others that are in
+    /// some wide quorum.
+    pub(super) fn widen_campaign(&mut self, cluster: &ClusterView) {
+        use MessageType::{MsgRequestPreVote, MsgRequestVote};
+        let is_request =
+            |it: &&eraftpb::Message| matches!(it.msg_type, MsgRequestPreVote | MsgRequestVote);
+        let Some(request) = self.raft.msgs.iter().rfind(is_request).cloned() else { return };
+        self.election.supporters = NodeSet::EMPTY;
+        let voters = self.log_config.voters.all();
+        let is_asked = |node| {
+            let site = self.group_config.site_of(node);
+            site.is_none_or(|site| !(self.group_config.site(site) & voters).is_empty())
+                && cluster.tuning().keeps(Rule::WideQuorums)
+        };
+        for node in (self.group_config.all() - voters).without(self.me).those(is_asked).iter() {
+            self.raft.msgs.push(eraftpb::Message { to: node.0.into(), ..request.clone() });
+        }
+    }
+
+    /// Takes a vote that was granted. raft-rs gets them all once they are a wide quorum.
+    pub(super) fn count_vote(&mut self, cluster: &mut ClusterView, vote: eraftpb::Message) {
+        let awaited = match self.raft.state {
+            StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, self.raft.term + 1),
+            StateRole::Candidate => (MessageType::MsgRequestVoteResponse, self.raft.term),
+            StateRole::Follower | StateRole::Leader => return,
+        };
+        if (vote.msg_type, vote.term) != awaited {
+            return;
+        }
+        let supporters = self.election.supporters.with(NodeId(vote.from as u8));
+        self.election.supporters = supporters;
+        if self.is_wide_quorum(cluster, supporters.with(self.me)) {
+            for node in supporters.iter() {
+                self.step(cluster, eraftpb::Message { from: node.0.into(), ..vote.clone() });
+            }
+        }
+    }
+
+    /// The entry that makes a learner count again once it has caught up.
+    pub(super) fn end_excuses(&self, leader: &Leader) -> Option<Control> {
+        let present = leader.peers.caught_up() - self.leaver();
+        self.change_excuses(|learners, is_excused| is_excused && !present.covers(learners))
+    }
+
+    /// The entry that excuses a learner which is away or about to move, so that its site can take over without it.
+    pub(super) fn excuse(&self, cluster: &ClusterView, leader: &Leader) -> Option<Control> {
+        let lately = leader.peers.caught_up_within(cluster.tuning().replace_after, cluster.now());
+        let present = lately - self.leaver();
+        let can_commit = |control: &Control| {
+            let mut next = self.log_config;
+            next.note(0, control);
+            cluster.is_quorum(self.group, next.voters, leader.peers.caught_up())
+        };
+        self.change_excuses(|learners, is_excused| is_excused || !present.covers(learners))
+            .filter(|_| cluster.may_excuse && cluster.tuning().keeps(Rule::WideQuorums))
+            .filter(can_commit)
+    }
+
+    /// `decide` is given the learners of each site that votes, and whether they are excused now.
+    fn change_excuses(&self, decide: impl Fn(NodeSet, bool) -> bool) -> Option<Control> {
+        let voters = self.log_config.voters;
+        let excused = Site::BOTH.map(|site| {
+            let (replicas, is_excused) = (self.group_config.site(site), voters.excuses(site));
+            let learners = replicas - voters.all();
+            if learners == replicas { is_excused } else { decide(learners, is_excused) }
+        });
+        (excused != voters.excused).then_some(Control::Excused(excused))
+    }
+}
