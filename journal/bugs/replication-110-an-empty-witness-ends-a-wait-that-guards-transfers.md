@@ -25,3 +25,12 @@ At first a half-written sector cost the same: see [replication-115](replication-
 ## Whether the other site can vouch
 A model acting as a tester met this wait with site A running throughout, where 45a28ac3 had resumed by itself. Site A cannot help. It sees the same silence whether site B and the witness are down, or serve without it and then lose their disks.
 So the wait stays, and the promise that service resumes by itself is weaker than it was: it now needs the witness's disk if a site has restarted.
+
+## Why that wait stays
+Site A runs throughout both of these histories, and hears nothing from site B or the witness between T and the restart.
+
+1. Site B and the witness lose power at T. The witness's disk is destroyed. They start again.
+2. Site A is cut off at T. Site B must take over, and settles a transfer. It and the witness lose power, and the witness's disk is destroyed. Site B starts on its disks of T.
+
+Every disk, memory and packet is the same from the restart on, so a ledger that resumes in the first resumes in the second, where site B's newer disks may still exist. It would then spend money twice that mounting them would have saved.
+Only a second store outside both sites could tell them apart. `site_restarts_and_the_witness_starts_empty` is the first history, and is expected to fail.

@@ -32,3 +32,5 @@ Site A holds the grant in both of these histories, and site B is cut off.
 2. Site A settles more after T, and the witness stores that position in its last write. The power fails and damages that write, and site A starts on its disks of T.
 
 All that can be read is the same. Resuming in the first therefore loses transfers in the second, which an intact witness would have prevented. A second copy of each position would tell them apart, at the price of a second fsync at the witness. We did not build that.
+
+Site B cannot help even if it is in contact at the restart, since it was cut off from T on in both. `power_fails_during_a_grant_and_the_witness_loses_its_last_writes` is expected to fail.

@@ -1,6 +1,6 @@
 # replication-424: Half a sector at the witness still needs a recovery in two cases
 
-**Status:** Open. The ledger waits, and nothing is lost. No fix was tried.
+**Status:** Fixed.
 
 **Found by:** A model acting as a tester of [replication-115](replication-115-half-a-sector-at-the-witness-needed-a-recovery.md)'s fix, on real processes.
 
@@ -12,10 +12,15 @@ Both sites serve, everything loses power, and the witness's last sector is half 
 
 ## Cause
 1. The recovery makes a grant that is already released. No log closes it, so `are_grants_closed` is false.
-2. Not traced. The witness may report term 0, which counts as an empty disk.
+2. The tester's half sector was a copy of the segment's first 256 bytes. In a new ledger those hold a whole write, from before the witness had any term. The scan took the last manifest in the file for the newest, so the witness looked empty.
+   With only 100 bytes copied, the ledger resumed.
 
-## What a fix needs
-For the first, a leader could log a `Close` for any released grant that its log has not closed.
+## Fix
+1. A leader logs a `Close` for a released grant that its log has neither opened nor closed.
+2. The scan takes the manifest and the node's state with the highest number.
 
-## Test
-`power_fails_after_a_recovery_and_the_witness_loses_its_last_writes` is expected to fail. The second case has no test.
+## Tests
+`power_fails_after_a_recovery_and_the_witness_loses_its_last_writes` was expected to fail, and passes unchanged. `a_stray_copy_of_the_first_write_does_not_hide_the_later_ones` covers the scan.
+
+## Cost
+One more entry in each log after such a recovery.

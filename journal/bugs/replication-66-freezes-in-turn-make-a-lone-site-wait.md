@@ -14,5 +14,15 @@ Each process [has lost time](../decisions/147-a-process-that-has-lost-time-begin
 ## A possible fix
 A witness that begins again on a peer's clock could remember that it had rejoined. But it would remember the same after a revert, so that [could lose transfers](../decisions/194-a-long-freeze-still-counts-as-a-crash.md).
 
+## Why the wait stays
+Site A serves alone at T in both of these histories.
+
+1. Site B stays dead. a2, a3 and the witness freeze at T, and a1 freezes 1.5 s later. They wake in that order.
+2. The same freezes happen, and a snapshot is taken of each frozen machine. They wake, site B returns, both sites settle a transfer, and site B dies again. The four machines are reverted, and wake as in the first history.
+
+From then on the four have the same memory, disks and packets. Serving in the first history thus loses, in the second, a transfer that site B's disks still have.
+Wall clocks can go back with a snapshot, so only a hypervisor's counter could tell them apart. We have no hypervisor on which to check that a counter which is unchanged proves a freeze.
+The ledger does take this risk when all four freeze together, because no machine then sees lost time.
+
 ## Tests
 `only_site_and_the_witness_freeze_in_turn` is expected to fail.

@@ -13,10 +13,9 @@ use super::duplicates::{
 };
 use super::helpers::P0;
 use super::power_losses::power_fails_and_the_witness_loses_its_last_writes;
-use super::recoveries::recover_without_risk;
 use crate::clock::ms;
 use crate::failure::check;
-use crate::faults::FOR_EVER;
+use crate::faults::{BadDisk, FOR_EVER};
 use crate::nodes::*;
 use crate::world::World;
 
@@ -41,8 +40,9 @@ macro_rules! known_issues {
 }
 
 known_issues![
+    power_fails_during_a_grant_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
+    site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
-    power_fails_after_a_recovery_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
     reverted_leader_gives_no_early_settlement_time: ProductionRoles => "before its transfer was sent",
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
@@ -136,12 +136,20 @@ fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
     world.expect_refusal_at(B);
 }
 
-/// No log closes the released grant that the recovery has made.
-fn power_fails_after_a_recovery_and_the_witness_loses_its_last_writes(world: &mut World) {
-    world.kill(ALL);
-    recover_without_risk(world, Nodes::default());
-    world.await_that("both sites serve", World::is_normal);
+/// The same disks could be a site's from before it settled more, and a witness's that has lost the news of that.
+fn power_fails_during_a_grant_and_the_witness_loses_its_last_writes(world: &mut World) {
+    world.evict(Site::B);
+    world.expect_voters(A);
     power_fails_and_the_witness_loses_its_last_writes(world);
+}
+
+/// The same disks could be site B's from before it served alone.
+fn site_restarts_and_the_witness_starts_empty(world: &mut World) {
+    world.kill(B | W);
+    world.swap_disk(W.id(), BadDisk::Empty);
+    world.wait_about_a_second();
+    world.start(ALL);
+    world.expect_service();
 }
 
 /// A site's first empty replica votes as soon as it has the state and the log.

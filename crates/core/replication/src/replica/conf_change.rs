@@ -118,9 +118,21 @@ impl Replica {
         if let Some(step) = self.excuse(cluster, leader) {
             return Some(step);
         }
-        (returned && !shrunk && self.is_covered(cluster) && cluster.tuning().keeps(Rule::Grant))
+        let is_over = returned && self.is_covered(cluster) || self.has_unused_grant(cluster);
+        (is_over && !shrunk && cluster.tuning().keeps(Rule::Grant))
             .then_some(Control::Close { number: cluster.grant().number })
             .or_else(|| self.vacate(cluster))
+    }
+
+    /// Whether the grant was released from the start, as a recovery's may be, and this log has yet to close it. A
+    /// witness with a damaged log could not otherwise tell that no site has used it: see `full_stop`.
+    ///
+    /// A log that has opened a released grant is from an old disk, and must not pass for a later one.
+    fn has_unused_grant(&self, cluster: &ClusterView) -> bool {
+        let grant = cluster.grant();
+        grant.released
+            && self.log_config.closed < grant.number
+            && self.log_config.opener(grant).is_none()
     }
 
     /// Whether the other site's voters may be removed.

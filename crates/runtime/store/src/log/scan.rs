@@ -165,11 +165,18 @@ impl Searched {
             matches!(it.label, Label::Entry { .. }) || serials.is_none_or(|own| it.serial >= own.0)
         });
         let decode = |found: &Found| Record::decode(&bytes[found.bytes.clone()]);
-        let mut manifests = found.iter().rev().filter(|it| it.label == Label::Manifest);
-        let last = manifests.find_map(|it| Some((decode(it)?, whole_write(&sectors, it)?)));
+        // It may also hold a stray copy of an earlier write, which must not hide the later ones.
+        let mut manifests: Vec<_> = found.iter().filter(|it| it.label == Label::Manifest).collect();
+        manifests.sort_by_key(|it| it.serial);
+        let last = manifests
+            .into_iter()
+            .rev()
+            .find_map(|it| Some((decode(it)?, whole_write(&sectors, it)?)));
         let (serial, end) = last.as_ref().map_or((0, 0), |it| (it.0.serial, it.1.end));
-        let node_state =
-            found.iter().rfind(|it| it.label == Label::NodeState && it.serial <= serial);
+        let node_state = found
+            .iter()
+            .filter(|it| it.label == Label::NodeState && it.serial <= serial)
+            .max_by_key(|it| it.serial);
 
         // A complete write has no old sector. So one that reaches an old sector without damage is torn.
         let stop =
