@@ -38,3 +38,7 @@ One more number in a node's progress message, within protocol version 12. Speed 
 By reading, a second model found that no true epoch is lost: each node raises its goals again from its own replicas, and a later commit raises the limit.
 With the limit lowered to 8, 97 of 120 random runs passed. In the other 23 a node spun, as a leader does while its own uncommitted entries exceed the limit. With the real limit they cannot, because it stops at 2,048.
 A flip that adds 4,096 epochs was believed in the simulator, and the ledger served afterwards. A flip in the committed epoch needs a second flip to do harm.
+
+## The low bits
+A goal is now held twice, in a node's own record and in the messages that wait in its memory, and the lower copy counts. So no flip there moves a goal, or the committed epoch that limits them.
+`no_bit_that_flips_in_memory_moves_a_goal_at_all` tries every bit. The bytes on the network are unchanged, so a flip between a message's encoding and its encryption is still bounded only by the 8,192. That is part of fault D.

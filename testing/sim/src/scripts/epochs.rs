@@ -548,7 +548,7 @@ fn epochs_of_a_node_that_nobody_has_compared_are_not_believed(world: &mut World)
     world.start(ALL - A3);
     world.wait(100..=120);
     let mut progress = Progress::default();
-    (progress.goals.committed, progress.goals.logged) = (far, far);
+    (progress.goals.committed, progress.goals.logged) = (far.into(), far.into());
     let (wall_clock, sent_at) = (Timestamp::default(), ms(0));
     let clock = ClockReport {
         wall_clock,
@@ -560,7 +560,7 @@ fn epochs_of_a_node_that_nobody_has_compared_are_not_believed(world: &mut World)
         lacks_time: false,
     };
     let progress = Message::Progress(Box::new(progress), clock);
-    for message in [progress, Message::EpochStarted(far)] {
+    for message in [progress, Message::EpochStarted(far.into())] {
         world.give(A1.id(), Input::Message(A3.id(), message));
     }
     world.start(A3);

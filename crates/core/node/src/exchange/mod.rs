@@ -207,7 +207,7 @@ impl Exchange {
     ) {
         let (me, topology) = (outbox.me, replicator.topology());
         let own: Vec<_> = replicas.values().map(|replica| replica.progress()).collect();
-        let is_idle = own.iter().all(|it| it.epoch >= self.goals.logged);
+        let is_idle = own.iter().all(|it| it.epoch >= self.goals.logged.get());
         let close = topology.sharing_a_group(me) | topology.at(topology.location(me));
         let is_data_peer = |&node: &NodeId| {
             node != me && topology.location(node) != Location::Witness && replicator.is_alive(node)

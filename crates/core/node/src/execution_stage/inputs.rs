@@ -171,8 +171,8 @@ impl ExecutionStage {
             }
             Message::EpochStarted(epoch) => {
                 self.exchange.goals.raise(EpochGoals { logged: epoch, ..EpochGoals::default() });
-                if epoch <= self.exchange.goals.logged {
-                    self.announced = self.announced.max(epoch);
+                if epoch.get() <= self.exchange.goals.logged.get() {
+                    self.announced = self.announced.max(epoch.get());
                 }
             }
             Message::Deliveries(deliveries) => {

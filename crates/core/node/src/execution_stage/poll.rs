@@ -136,7 +136,7 @@ impl ExecutionStage {
         }
         if !self.propose_latest_epoch()? && self.epoch_due().is_some_and(|it| it <= self.outbox.now)
         {
-            self.exchange.goals.logged = self.exchange.goals.logged.next();
+            self.exchange.goals.logged = self.exchange.goals.logged.get().next().into();
             self.propose_latest_epoch()?;
         }
         Ok(())
@@ -144,7 +144,7 @@ impl ExecutionStage {
 
     /// Returns whether any leader on this node had yet to log the latest epoch.
     fn propose_latest_epoch(&mut self) -> Result<bool, Halt> {
-        let (epoch, mut has_proposed) = (self.exchange.goals.logged, false);
+        let (epoch, mut has_proposed) = (self.exchange.goals.logged.get(), false);
         let Self { replicas, clocks, config, replicator, outbox, .. } = self;
         for replica in replicas.values_mut() {
             let proposed = replica.propose(epoch, clocks, config, replicator, outbox);
@@ -154,7 +154,7 @@ impl ExecutionStage {
             self.announced = epoch;
             let leaders = self.config.placement.all().filter_map(|it| self.outbox.leader(it));
             for leader in leaders.collect::<NodeSet>().without(self.config.me).iter() {
-                self.outbox.send(leader, Message::EpochStarted(epoch));
+                self.outbox.send(leader, Message::EpochStarted(epoch.into()));
             }
         }
         Ok(has_proposed)
