@@ -128,3 +128,7 @@ None of these can be produced on real processes in a test's time.
 **What is left** is a disk that returns after its node has run on another, since no pin marks its place. That can be any index, so only an unbounded record could answer for it.
 `few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk` and `a_node_that_has_lost_nothing_rejoins_although_the_others_have_forgotten_its_term` are expected to fail.
 In the second the status now says *too old to compare*, and reports no loss.
+
+**Why no bounded record can do.** Suppose that the peers keep at most b bits about their compacted entries, and that a returning disk may end at any of n > b of them, with one lost entry.
+Of the 2^n histories that have one of two payloads at each index, two then leave the same record. Take the first index at which they differ. The disk that ends there in the one history is merely old in it, and has a lost commit in the other.
+The peers must give it the same answer in both, so they either hide a loss or refuse an innocent disk. Only the archives are unbounded, and asking them is still untried.

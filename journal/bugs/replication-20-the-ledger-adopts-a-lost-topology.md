@@ -60,3 +60,7 @@ The leader then has all that the log had committed. Storing that number would ch
 
 ## The loss is no longer hidden
 After the adoption the histories are compared, and [the finding is stored](../decisions/405-every-node-stores-that-a-history-was-lost.md). The recovery that ends the wait is one that the loss needs anyway. No further attempt was made to refuse the topology.
+
+## A learner's log
+That gap is closed without the number. What a `Vacated` ensures is that no commit relies on the log any more, and the leader can check that directly: it confirms a former log only once a wide quorum of the other replicas has its last commit.
+`a_learner_keeps_a_log_that_a_lost_move_takes_from_it_while_a_commit_relies_on_it` covers it. It was not run on real processes.

@@ -1,6 +1,6 @@
 # replication-22: A node that had got all its replicas in a lost history deleted the only copy of that history
 
-**Status:** Partly fixed. The node keeps its disk and is named. A machine that was added only in the lost history keeps its disk too. It is named unless the ledger's topology has since reached as high a version as its own.
+**Status:** Partly fixed. The node keeps its disk and is named. So is a machine that was added only in the lost history, with [two narrow exceptions](#an-earlier-topology-names-a-commit).
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -64,3 +64,12 @@ That test had never reached its situation, because the scenarios started every n
 
 If the machine's version is not the later one, the ledger sees only a machine that was removed while it was down. Its last log line no longer tells the operator to erase the disk in that case.
 `the_status_names_a_machine_of_a_lost_history_although_the_ledger_has_a_later_topology` is expected to fail. Closing it needs a list of former machines in the topology, which earlier ledgers lack.
+
+## An earlier topology names a commit
+No list of former machines is needed. A machine has a replica only after a move, and its topology names the commit at which that move ended. In one history, each group's leader has that commit, and its own topology names the same one or a later one.
+So a node now passes on the topology of a machine that it does not know, and a leader that finds either untrue stores the loss and the machine's name. Topologies from before a recovery are not compared.
+
+That test has left the known issues, and now also asks a node that does not lead. `a_machine_that_was_removed_while_it_was_down_shows_no_loss` guards against a false alarm. Neither ran on real processes.
+
+Two cases remain once the ledger's version is as high. One is a machine that never had a replica, and so holds no transfer: `the_status_names_a_machine_of_a_lost_history_that_never_had_a_replica` is expected to fail.
+The other has no test: both histories have the same term at each of those commits, and the ledger has made a later move in each of those groups.

@@ -19,6 +19,7 @@ use crate::replica::GroupState;
 use crate::replica_status::{Backlog, ReplicaStatus};
 use crate::replicator::Replicator;
 pub use crate::rules::Rule;
+use crate::topology::group_config::Move;
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, Machine, NodeId, Topology};
 
@@ -403,5 +404,13 @@ impl Topology {
         self.version = self.version.max(machine.since);
         self.machines.insert(node, machine);
         self
+    }
+
+    /// The next version, in which a replica has moved although no log has let it go.
+    pub fn with_move(&self, group: GroupId, from: NodeId, to: NodeId) -> Self {
+        let (mut next, before) = (self.successor(), self.group_config(group));
+        next.groups[usize::from(group.0)] =
+            before.after(Move { from, to, begun: self.version }, before.changed_at);
+        next
     }
 }

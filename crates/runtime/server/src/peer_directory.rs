@@ -78,12 +78,14 @@ impl PeerDirectory {
     }
 
     /// Takes note of the topology in a data node's introduction. Returns it if it is later than the one
-    /// that this node has. The witness's is left out, because its location is less trusted.
+    /// that this node has, or if that lacks the machine, which may then be of a lost history. The witness's is
+    /// left out, because its location is less trusted.
     pub fn hear(&self, name: &str, introduction: &Introduction) -> Option<Arc<Topology>> {
         let is_witness = self.cluster.node(name).is_ok_and(|node| node.site == Site::Witness);
         let theirs = introduction.topology.clone().filter(|it| !is_witness && it.is_sound())?;
         if let Some(ours) = self.topology() {
-            return ours.may_become(&theirs).then_some(theirs);
+            let is_known = ours.find(name).is_some_and(|it| ours.has(it, introduction.since));
+            return (ours.may_become(&theirs) || !is_known).then_some(theirs);
         }
         let mut offered = self.offered.write().unwrap_or_else(PoisonError::into_inner);
         *offered = offered.take().filter(|it| it.version() > theirs.version()).or(Some(theirs));

@@ -95,7 +95,7 @@ impl Replicator {
     /// been deposed, that never commits. Otherwise the peer adopts it, and the histories are compared.
     pub(super) fn hear_of_topology(&mut self, from: Option<NodeId>, next: Arc<Topology>) {
         if !self.cluster.topology().may_become(&next) {
-            return;
+            return self.compare_earlier_topology(&next);
         }
         let (cluster, first) = (&mut self.cluster, self.replicas.get_mut(GroupId::FIRST));
         let leader = cluster.serving_leader(GroupId::FIRST).map(|(node, _)| node);
@@ -105,10 +105,23 @@ impl Replicator {
             let version = next.version();
             tracing::warn!(version, "a peer has a topology that this leader's log lacks");
             let present = Topology { version: version + 1, ..Topology::clone(cluster.topology()) };
-            let names = next.machines.values().map(|it| it.name.clone());
-            let strangers = names.filter(|it| present.find(it).is_none()).collect();
-            self.outbidding = replica.leading().map(|term| (term, version + 1, Loss { strangers }));
+            let loss = loss_of(&next, &present);
+            self.outbidding = replica.leading().map(|term| (term, version + 1, loss));
             replica.decide(cluster, present);
+        }
+    }
+
+    /// A machine that only a lost history has added looks like one that was removed, once the ledger has made as many
+    /// changes. But if it has had a replica, its topology names a commit of that history. A disaster recovery may
+    /// rightly have given such a commit up.
+    fn compare_earlier_topology(&mut self, earlier: &Topology) {
+        let present = self.cluster.topology();
+        let is_comparable = earlier.version() <= present.version()
+            && earlier.groups.len() == present.groups.len()
+            && earlier.log_cuts == present.log_cuts;
+        if is_comparable && self.replicas.iter().any(|it| it.rules_out_earlier(earlier)) {
+            let loss = loss_of(earlier, present);
+            self.cluster.note_loss(&loss);
         }
     }
 
@@ -206,6 +219,11 @@ impl Replicator {
             self.remains.values_mut().filter(|remains| **remains == Remains::LogBeingCleared);
         cleared.for_each(|remains| *remains = Remains::Files);
     }
+}
+
+fn loss_of(lost: &Topology, present: &Topology) -> Loss {
+    let names = lost.machines.values().map(|it| it.name.clone());
+    Loss { strangers: names.filter(|it| present.find(it).is_none()).collect() }
 }
 
 /// Logs the differences between two topologies.

@@ -2,7 +2,9 @@
 //! have prevented. Its disk is the only record of them.
 
 use meridian_replication::disk::Entry;
-use meridian_replication::{Address, Change, Displaced, GroupId, Maintenance, Mode, NodeId, Site};
+use meridian_replication::{
+    Address, Change, Displaced, GroupId, Maintenance, Mode, NodeId, Site, Topology,
+};
 
 use crate::SECOND;
 use crate::world::{ALL, Disk, GROUPS, MS, SITE_A, SITE_B, WITNESS, World};
@@ -825,6 +827,47 @@ fn a_node_deletes_no_log_for_a_move_that_only_a_lost_history_has_made() {
     assert!(world.node(1).is_caught_up(NodeId(2), moved) && world.serves());
 }
 
+/// The group has made another move, and has the position at which the lost one ended.
+#[test]
+fn a_learner_keeps_a_log_that_a_lost_move_takes_from_it_while_a_commit_relies_on_it() {
+    let mut world = World::founded_as_in_production();
+    world.run(300 * MS);
+    world.add_a4();
+    world.run(5 * SECOND);
+    world.proposing = false;
+    world.run(SECOND);
+    let topology = Topology::clone(world.node(1).topology());
+    let has_moved = |&group: &GroupId| {
+        let replicas = topology.group_config(group).ranked(Site::A);
+        replicas[0] == NodeId(1) && replicas.contains(&NodeId(8))
+    };
+    let group = topology.groups().find(has_moved).expect("a replica has moved to a4");
+    let ranked @ [_, voter, learner] = topology.group_config(group).ranked(Site::A);
+    let spare = [2, 3].map(NodeId).into_iter().find(|it| !ranked.contains(it)).unwrap();
+    world.lose(move |_, to, it| {
+        it.group().is_some() && [voter, spare, NodeId(7)].contains(&NodeId(to))
+    });
+    world.node(1).propose(group, "on two machines of site A".into());
+    world.run(40 * MS);
+    world.cut(&[ALL, &[8]].concat(), &[ALL, &[8]].concat());
+    world.run(140 * MS);
+    let lost = topology.with_move(group, learner, spare);
+    (1..=8).for_each(|node| world.node(node).learn_topology(lost.clone().into()));
+    assert!(!world.node(learner.0).holds_group(group), "the move is not adopted");
+    world.heal();
+    let has_log = |world: &mut World| !world.machine(learner.0).disk.logs[&group].1.is_empty();
+    world.run(100 * MS);
+    assert!(has_log(&mut world), "the learner has deleted its log");
+    world.lose(|_, _, _| false);
+    assert!(
+        (0..2000).any(|_| {
+            world.run(MS);
+            !has_log(&mut world)
+        }),
+        "the log stays for ever"
+    );
+}
+
 /// a4 was added in both histories, and got its replicas only in the lost one. Its disk is the only
 /// record of that history, and it is down.
 fn resume_without_any_replica_of_a4() -> World {
@@ -1165,32 +1208,70 @@ fn a_healthy_node_rejoins_although_the_leaders_samples_are_corrupt() {
     assert_eq!(world.node(2).overview().waiting_for, [""; 0]);
 }
 
+/// Replaces b3 until the ledger's topology is the later one, and then shows it a4's.
+fn names_a4_after_later_changes(mut world: World, of_a4: &Topology) -> bool {
+    world.run(300 * MS);
+    world.kill(&[6]);
+    world.run(SECOND);
+    for _ in 0..=of_a4.version() {
+        let since = world.node(1).topology().machine(NodeId(6)).unwrap().since;
+        let address = Address { api: "new:1".into(), peer: "new:2".into() };
+        let change = Change::Replace { name: "b3".into(), since, address, stopped: Vec::new() };
+        world.node(1).change_machines(&change).unwrap();
+        world.run(50 * MS);
+    }
+    assert!(world.node(1).topology().version() > of_a4.version());
+    world.node(1).learn_topology(of_a4.clone().into());
+    world.run(SECOND);
+    let status = world.node(2).overview().waiting_for.concat();
+    assert_eq!(status.contains("LOST"), status.contains("a4 to be examined"), "{status}");
+    status.contains("LOST")
+}
+
+#[test]
+fn the_status_names_a_machine_of_a_lost_history_although_the_ledger_has_a_later_topology() {
+    let mut world = resume_without_a4();
+    world.start(&[8]);
+    let lost = world.node(8).topology().clone();
+    world.kill(&[8]);
+    assert!(names_a4_after_later_changes(world, &lost), "a4 is not named");
+}
+
+#[test]
+fn a_machine_that_was_removed_while_it_was_down_shows_no_loss() {
+    let mut world = World::founded_as_in_production();
+    world.run(300 * MS);
+    world.add_a4();
+    world.run(3 * SECOND);
+    let earlier = world.node(8).topology().clone();
+    assert!(earlier.groups().any(|group| world.node(8).holds_group(group)));
+    world.kill(&[8]);
+    world.run(SECOND);
+    let since = earlier.machine(NodeId(8)).unwrap().since;
+    let leader = world.node(1).overview().groups[0].leader.unwrap().0;
+    world.node(leader).change_machines(&Change::Remove { name: "a4".into(), since }).unwrap();
+    world.run(8 * SECOND);
+    assert_eq!(world.node(1).topology().find("a4"), None);
+    ALL.iter().for_each(|&node| world.node(node).learn_topology(earlier.clone()));
+    world.run(SECOND);
+    assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
+}
+
 mod known_issues {
     use super::*;
 
-    /// The topology keeps no former machines, so a4 looks like one that was removed while it was down.
+    /// a4 has had no replica, so its topology names no commit of the lost history, and its disk has none.
     #[test]
     #[should_panic(expected = "a4 is not named")]
-    fn the_status_names_a_machine_of_a_lost_history_although_the_ledger_has_a_later_topology() {
-        let mut world = resume_without_a4();
-        world.start(&[8]);
-        let lost = world.node(8).topology().clone();
-        world.kill(&[6, 8]);
-        world.run(SECOND);
-        for _ in 0..=lost.version() {
-            let since = world.node(1).topology().machine(NodeId(6)).unwrap().since;
-            let address = Address { api: "new:1".into(), peer: "new:2".into() };
-            let change = Change::Replace { name: "b3".into(), since, address, stopped: Vec::new() };
-            world.node(1).change_machines(&change).unwrap();
-            world.run(50 * MS);
-        }
-        assert!(world.node(1).topology().version() > lost.version());
-        world.node(1).learn_topology(lost);
-        world.run(SECOND);
-        assert!(
-            world.node(1).overview().waiting_for.concat().contains("a4 to be examined"),
-            "a4 is not named"
-        );
+    fn the_status_names_a_machine_of_a_lost_history_that_never_had_a_replica() {
+        let [mut lost, world] = [(); 2].map(|()| World::founded_as_in_production());
+        lost.run(300 * MS);
+        let address = Address { api: "a4:1".into(), peer: "a4:2".into() };
+        lost.node(1)
+            .change_machines(&Change::Add { name: "a4".into(), site: Site::A, address })
+            .unwrap();
+        lost.run(100 * MS);
+        assert!(names_a4_after_later_changes(world, lost.node(1).topology()), "a4 is not named");
     }
 
     /// No leader can say that it lacks a3's topology, because they all start together.

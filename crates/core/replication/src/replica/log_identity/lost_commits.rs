@@ -22,8 +22,8 @@ use crate::log_id::LogId;
 use crate::packet::Verdict;
 use crate::replica::Replica;
 use crate::replica_status::ReplicaStatus;
-use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
+use crate::topology::{NodeId, Topology};
 
 impl Replica {
     pub fn holds_lost_commits(&self) -> bool {
@@ -94,12 +94,32 @@ impl Replica {
 
     /// Whether this log has committed the move by which the topology has taken the replica from `holder`. A move
     /// that only a lost history made would otherwise delete a copy that this history's commits rely on.
+    ///
+    /// The topology does not say which `Vacated` ended the move, and both histories may have its position. So the
+    /// replicas that remain must also have every commit without that copy.
     fn has_let_go_of(&self, holder: NodeId) -> bool {
         let moved_at = self.group_config.changed_at;
+        let keepers = self
+            .group_config
+            .all()
+            .without(holder)
+            .those(|it| self.matched(it) >= self.committed_here());
         self.log_config.vacated > 0
+            && self.group_config.is_wide_quorum(self.log_config.voters, keepers)
             && !self.log_config.possible_voters.has(holder)
             && moved_at.index <= self.committed_here()
             && self.log().history().has(moved_at)
+    }
+
+    /// Whether a topology that is no later than this node's cannot be one of its predecessors. It names a commit of this
+    /// group, at which a move ended. That would be in this log, and no later than the one that this node's topology names.
+    pub fn rules_out_earlier(&self, topology: &Topology) -> bool {
+        let (moved_at, history) =
+            (topology.group_config(self.group).changed_at, self.log().history());
+        let is_replaced = moved_at.index <= self.committed_here()
+            && !history.has(moved_at)
+            && !history.has_forgotten(moved_at);
+        self.leading().is_some() && (is_replaced || moved_at > self.group_config.changed_at)
     }
 
     /// Whether this group has a leader of another history, which could commit with the nodes of that
