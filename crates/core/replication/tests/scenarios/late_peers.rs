@@ -90,3 +90,30 @@ fn the_rare_heartbeats_of_distant_peers_do_not_make_a_link_slow() {
     world.run(4 * SECOND);
     assert!(!world.node(8).overview().nodes[7].slow.contains(&Part::Link));
 }
+
+/// Data nodes order a peer's processes by their claims. The witness has only the echo to go by, once the later
+/// process has fallen silent.
+#[test]
+fn a_late_heartbeat_does_not_take_the_witness_back_to_a_process_that_has_ended() {
+    let mut world = World::founded_as_in_production();
+    let late = std::rc::Rc::new(std::cell::Cell::new(None));
+    let copy = late.clone();
+    world.forge(move |from, to, packet| {
+        if (from, to) == (6, 7) && packet.is_urgent() {
+            copy.set(Some(packet.clone()));
+        }
+    });
+    world.run(300 * MS);
+    let late = late.take().unwrap();
+    world.kill(&[6]);
+    world.start(&[6]);
+    world.run(500 * MS);
+    world.kill(&[6]);
+    world.run(300 * MS);
+    world.inject(6, 7, late);
+    world.run(30 * MS);
+    assert!(
+        !world.node(7).is_alive(meridian_replication::NodeId(6)),
+        "the witness counts the first process"
+    );
+}
