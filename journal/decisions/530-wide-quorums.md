@@ -33,6 +33,7 @@ Learners and a witness without a vote are now asked in elections, and learners a
 - We expected to give up one death in each site. Counting learners keeps it, and those commits no longer wait for the witness.
 - Our first formula was too strict without the witness, and every election waited for it. The scripts that bound a failover at 25 ms caught that. They pass unchanged.
 - A lone site that had lost its witness and then a machine could not commit the witness's recovery entry, and the witness's poll waited for the dead machine. A witness without a vote now polls only a majority that has not restarted.
+- A learner with late entries refused the vote that a takeover needed, and the candidate lost a turn: `lossy_link_gets_a_site_evicted` paused for 208 ms in seed 2. The candidate now pulls those entries at once.
 - The gate kept the witness from standing in for a lone site's slow third disk. It now passes what a majority has, which used to be committed and so passed before too. The simulator's check of the gate follows that.
 
 ## Cost

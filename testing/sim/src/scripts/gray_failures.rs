@@ -160,7 +160,7 @@ fn two_slow_machines_are_sidelined_and_no_site_is_evicted(world: &mut World) {
 
 pub fn expect_no_slow_answers_beside_two_slow_machines_of_a_site(world: &mut World) {
     slow_two_machines(world, A1 | A2, 45);
-    world.watch(ms(5000)).expect_at_most(Duration::ZERO, TARGET);
+    (0..30).for_each(|_| world.watch(ms(1000)).expect_at_most(Duration::ZERO, TARGET));
 }
 
 fn slow_two_machines(world: &mut World, slow: Nodes, longest: u64) {

@@ -38,9 +38,29 @@ impl Replica {
     /// Asks for the next entries of the longest log in reach, if this replica needs them to be elected.
     pub(super) fn pull_entries(&mut self, cluster: &mut ClusterView) {
         if let Some(source) = self.pull_source(cluster) {
-            let after = self.pull.matched.min(self.log().last().index).max(self.irrevocable());
-            cluster.send(source, self.group, self.raft.term, Message::Pull { after });
+            self.pull_from(cluster, source);
         }
+    }
+
+    /// A learner that refuses its vote may have had late entries from the last leader. If that vote is needed, the
+    /// candidate asks for them at once, or it would lose a whole turn.
+    pub(super) fn pull_after_refusal(&mut self, cluster: &mut ClusterView, from: NodeId) {
+        let learners = self.group_config.data() - self.log_config.voters.all();
+        let others = (cluster.up(self.group) & cluster.peers.fresh())
+            .without(from)
+            .those(|it| !cluster.is_excluded(it));
+        if learners.has(from)
+            && !learners.has(self.me)
+            && self.election.is_leaderless()
+            && !self.is_quorum(cluster, others)
+        {
+            self.pull_from(cluster, from);
+        }
+    }
+
+    fn pull_from(&self, cluster: &mut ClusterView, source: NodeId) {
+        let after = self.pull.matched.min(self.log().last().index).max(self.irrevocable());
+        cluster.send(source, self.group, self.raft.term, Message::Pull { after });
     }
 
     fn pull_source(&self, cluster: &ClusterView) -> Option<NodeId> {
@@ -152,6 +172,7 @@ impl Replica {
         let has_advanced = std::mem::replace(&mut self.pull.matched, matched) < matched;
         if first_new.is_some() && self.log().last() == last {
             self.election.take_next_turn();
+            self.has_news = true;
         }
         if has_advanced {
             self.pull_entries(cluster);
