@@ -143,6 +143,8 @@ fn verify_cluster(
     let show = |read: u64, all: u64| match (read, all) {
         (_, 0) => progress.show("waiting for the replicas to reach the same point in their logs"),
         (0, _) => progress.show("the nodes are scanning their accounts"),
+        _ if read > all => progress
+            .show(&format!("the nodes have read {} MB, some of it more than once", read / MB)),
         _ => progress.show(&format!(
             "the nodes have read {} of {} MB of archives",
             read / MB,
