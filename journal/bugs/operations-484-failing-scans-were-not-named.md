@@ -15,7 +15,7 @@ It reports scans that keep failing by the same rule, and the status waits for th
 Likewise, a node whose log messages were stuck refused an operator's payment as `overloaded`, and its status now waits for it *to write its log messages*.
 
 ## Test
-`disk_on_which_only_scans_fail_is_reported`, in the simulator only. The line did not exist before. `a_log_that_is_stuck_says_so_before_it_drops_a_line` covers the other line.
+`disk_on_which_only_scans_fail_is_reported`, in the simulator only. The line did not exist before. `the_status_names_a_node_whose_log_is_stuck` covers the other line, which `meridian status` gathers from every node.
 
 ## Cost
 One flag in each replica's status, within protocol 19.

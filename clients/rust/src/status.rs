@@ -27,8 +27,13 @@ pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, config:
     let (views, errors) = ask_all(cluster, caller).await?;
     // The best view may be the witness's, which executes nothing.
     let rules = views.iter().filter_map(|view| view.rules).max();
+    let lines = views.iter().flat_map(|view| &view.waiting_for);
+    let stuck_logs = Vec::from_iter(lines.filter(|it| it.contains(Status::STUCK_LOG)).cloned());
     let best = views.into_iter().max_by_key(freshness);
-    Ok(Status { rules, ..best.unwrap_or_else(|| nobody_answers(cluster, errors)) })
+    let mut best = best.unwrap_or_else(|| nobody_answers(cluster, errors));
+    best.waiting_for.retain(|it| !stuck_logs.contains(it));
+    best.waiting_for.extend(stuck_logs);
+    Ok(Status { rules, ..best })
 }
 
 /// Returns the views of all nodes that answer promptly, the best-informed first.

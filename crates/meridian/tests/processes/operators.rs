@@ -426,6 +426,32 @@ impl House {
 }
 
 #[test]
+fn the_status_names_a_node_whose_log_is_stuck() {
+    let house = House::start();
+    let (dir, log) = (&house.0, house.0.lab().log_file("a3"));
+    dir.succeed("lab stop a3 --dir .");
+    fs::remove_file(&log).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&log).status().unwrap().success());
+    let mut pipe = fs::File::options().read(true).write(true).open(&log).unwrap();
+    dir.succeed("lab start a3 --dir .");
+    // Whatever reads the lab's logs would wait at a pipe for ever.
+    fs::remove_file(&log).and_then(|()| fs::write(&log, "")).unwrap();
+    let is_named =
+        || house.yes("status")["waiting_for"].to_string().contains("a3 to write its log");
+    let transfer = |it| json!({ "id": id(it), "debit": "1", "credit": "2", "amount": "1" });
+    let batch = json!({ "transfers": Vec::from_iter((0..1000).map(transfer)) });
+    let (cluster, request) = (dir.cluster(), "POST /v1/transfers/batch");
+    until(|| {
+        for _ in 0..5 {
+            let _ = https_once(&cluster, Caller::Operator, "a3", request, &batch.to_string());
+        }
+        is_named()
+    });
+    std::thread::spawn(move || std::io::copy(&mut pipe, &mut std::io::sink()));
+    until(|| !is_named());
+}
+
+#[test]
 fn an_ordered_batch_is_paid_as_far_as_any_proposals_approve_it() {
     let house = House::start();
     house.yes("approvals on --as alice");

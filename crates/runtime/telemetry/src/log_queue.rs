@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use service::Status;
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 
 const LINES_MAX: usize = 128_000;
@@ -31,7 +32,7 @@ impl Backlog {
     fn awaited(&self, node: &str) -> Option<String> {
         let refused = "operators' payments, backups and changes of machines";
         (!self.has_room())
-            .then(|| format!("{node} to write its log messages; until then it refuses {refused}"))
+            .then(|| format!("{node} {}; until then it refuses {refused}", Status::STUCK_LOG))
     }
 
     fn has_room(&self) -> bool {
