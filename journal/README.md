@@ -458,11 +458,12 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-171](bugs/clients-171-a-refused-opening-opens-later.md) | The Python and Java clients reported a refused opening that an earlier attempt then made | Fixed |
 | [clients-172](bugs/clients-172-a-partly-posted-hold-is-called-paid.md) | `meridian batch` called a hold that was posted in part wholly paid | Fixed |
 | [clients-173](bugs/clients-173-python-refuses-a-sound-key-file.md) | The Python client crashed on some files that hold a key and a certificate | Fixed |
-| [clients-174](bugs/clients-174-prepaid-lookups-outlast-a-raised-limit.md) | A stopped batch's lookups blocked reads after the limit was raised, and starved the file's next part | Partly fixed |
+| [clients-174](bugs/clients-174-prepaid-lookups-outlast-a-raised-limit.md) | A stopped batch's lookups blocked reads after the limit was raised, and starved the file's next part | Fixed |
 | [clients-460](bugs/clients-460-an-amount-with-one-decimal.md) | `meridian batch` paid 25 for the amount `25,5` | Fixed |
 | [clients-471](bugs/clients-471-a-lost-hold-and-a-lost-penny.md) | After a restore, `batch` paid a row in full whose rest it had called unpaid | Fixed |
 | [clients-511](bugs/clients-511-a-paid-hold-was-called-unpaid.md) | After a restore, `batch` called a row unpaid that it had reported as paid | Fixed |
 | [clients-512](bugs/clients-512-an-amount-with-two-commas.md) | `batch` paid 2 to account 500 for a row that meant 2,500,000 to account 34 | Fixed |
+| [clients-590](bugs/clients-590-an-unknown-grpc-method-got-no-answer.md) | An unknown gRPC method got no answer while its request was open | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -508,14 +509,16 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [ledger-290](bugs/ledger-290-one-slow-clock-stops-every-hold.md) | One slow clock stops every hold, if it is all that is heard of its site | Fixed |
 | [ledger-440](bugs/ledger-440-clocks-that-are-set-right-after-the-start-are-not-believed.md) | Clocks that were set right just after the start were not believed | Fixed |
 | [ledger-441](bugs/ledger-441-one-restarted-node-confirms-a-jump.md) | In a lone site, one restarted node confirmed a jump of the clocks | Fixed |
-| [ledger-442](bugs/ledger-442-small-jumps-pass-the-promised-200-ms.md) | Small jumps of the clocks passed the promised 200 ms | Fixed |
+| [ledger-442](bugs/ledger-442-small-jumps-pass-the-promised-200-ms.md) | Small jumps of the clocks passed the promised 200 ms | Partly fixed |
 | [ledger-443](bugs/ledger-443-a-forbidden-block-takes-effect-later.md) | A block that was refused for good took effect later | Fixed |
 | [ledger-444](bugs/ledger-444-a-gateway-that-hears-too-few-clocks-has-no-doubt.md) | A gateway that heard too few clocks let payments settle after their deadlines | Fixed |
 | [ledger-445](bugs/ledger-445-a-dispute-within-a-site-waives-the-witness.md) | A dispute within a lone site waived the witness's clock | Fixed |
-| [ledger-446](bugs/ledger-446-the-witness-clock-stops-holds.md) | A wrong clock at the witness stops holds once a lone site restarts | Open |
+| [ledger-446](bugs/ledger-446-the-witness-clock-stops-holds.md) | A wrong clock at the witness stops holds once a lone site restarts | Fixed |
 | [ledger-447](bugs/ledger-447-a-small-correction-lets-deadlines-pass.md) | After a correction of under a second, late payments settled | Fixed |
 | [ledger-448](bugs/ledger-448-a-slow-site-is-believed-against-the-witness.md) | A site that started slow was believed against one right clock and the witness | Fixed |
-| [ledger-523](bugs/ledger-523-one-heard-clock-hides-a-slow-site.md) | A gateway that hears one clock of a slow site lets late payments settle | Open |
+| [ledger-523](bugs/ledger-523-one-heard-clock-hides-a-slow-site.md) | A gateway that hears one clock of a slow site lets late payments settle | Fixed |
+| [ledger-551](bugs/ledger-551-errors-of-under-a-second-were-believed.md) | One site's error of up to a second was believed | Fixed |
+| [ledger-553](bugs/ledger-553-a-first-block-passes-for-a-replay.md) | A first block or opening was reported as a replay | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -557,10 +560,10 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-79](bugs/liveness-79-a-hand-over-on-slow-disks-evicted-a-site.md) | A hand-over on slow disks evicted a site | Fixed |
 | [liveness-80](bugs/liveness-80-idle-disks-passed-for-healthy.md) | Idle disks passed for healthy ones | Fixed |
 | [liveness-81](bugs/liveness-81-rare-heartbeats-passed-for-a-slow-link.md) | Rare heartbeats passed for a slow link | Fixed |
-| [liveness-82](bugs/liveness-82-a-site-keeps-one-fallback-too-many.md) | A site that falls behind can keep one fallback too many | Open |
+| [liveness-82](bugs/liveness-82-a-site-keeps-one-fallback-too-many.md) | A site that falls behind can keep one fallback too many | Fixed |
 | [liveness-83](bugs/liveness-83-two-candidates-waited-for-each-other.md) | Two candidates waited for each other | Fixed |
 | [liveness-84](bugs/liveness-84-the-first-site-to-meet-a-stall-was-evicted.md) | The first site to meet a shared stall was evicted | Fixed |
-| [liveness-85](bugs/liveness-85-three-random-runs-fail.md) | Three random runs fail | Open |
+| [liveness-85](bugs/liveness-85-three-random-runs-fail.md) | Three random runs fail | Fixed |
 | [liveness-90](bugs/liveness-90-several-slow-disks-hide-among-busy-nodes.md) | Several slow disks hide among busy nodes | Fixed |
 | [liveness-91](bugs/liveness-91-waits-for-a-core-kept-a-member-on-one-thread.md) | Waits for a core kept a member on one thread | Fixed |
 | [liveness-119](bugs/liveness-119-a-short-stall-beside-a-slow-link-cost-the-second-copy.md) | Beside a slightly slow link, one short stall of a site's disks cost the second copy | Fixed |
@@ -578,6 +581,10 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-268](bugs/liveness-268-a-clock-past-the-certificates-cut-a-node-off.md) | A clock past the certificates' expiry cut its node off | Fixed |
 | [liveness-288](bugs/liveness-288-slow-disks-pause-the-ledger-for-a-second.md) | A site's slow disks can pause the ledger for 1.1 s | Open |
 | [liveness-485](bugs/liveness-485-short-flaps-cost-two-pauses.md) | A link that flaps briefly costs two pauses, and not one | Open |
+| [liveness-610](bugs/liveness-610-mild-loss-removed-a-healthy-node.md) | A little loss on the link removed a healthy node | Fixed |
+| [liveness-611](bugs/liveness-611-site-b-won-a-cut.md) | Site B won a cut that should have gone to site A | Fixed |
+| [liveness-612](bugs/liveness-612-two-cuts-paused-a-large-lone-site.md) | Two cuts inside a large lone site paused the ledger for 1.2 s | Fixed |
+| [liveness-613](bugs/liveness-613-a-stuttering-leader-hands-over-late.md) | A slow or stuttering leader can keep its roles for over 500 ms | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -632,7 +639,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-41](bugs/operations-41-a-failed-rewrite-leaves-its-draft.md) | A fallback's log that could not be rewritten left its draft on the disk | Fixed |
 | [operations-43](bugs/operations-43-a-recovery-ends-an-outage-too-early.md) | A recovery released the grant during a catch-up, so the site that was behind deleted its fallbacks | Fixed |
 | [operations-44](bugs/operations-44-a-new-holder-keeps-no-fallbacks.md) | A site to which a recovery gave the grant caught up without fallbacks | Fixed |
-| [operations-47](bugs/operations-47-a-recovery-trusted-the-outbid-copy-of-a-disk.md) | A recovery saw no risk, although a survivor's machine had run on with another copy of its disk | Fixed |
+| [operations-47](bugs/operations-47-a-recovery-trusted-the-outbid-copy-of-a-disk.md) | A recovery saw no risk, although a survivor's machine had run on with another copy of its disk | Partly fixed |
 | [operations-48](bugs/operations-48-a-recovery-misread-the-claims.md) | A recovery's comparison of claims missed an old disk by a tie-break, and named sound ones | Fixed |
 | [operations-49](bugs/operations-49-fallbacks-outlast-a-closed-grant.md) | Fallbacks outlasted a grant that was closed but not released, and a recovery went back to them | Fixed |
 | [operations-50](bugs/operations-50-a-leftover-fallback-looks-like-a-second-history.md) | A fallback that one recovery had left behind made the next refuse, as if there were two histories | Fixed |
@@ -677,7 +684,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-146](bugs/operations-146-a-block-is-listed-as-an-unblock.md) | A recovery listed a member's block as an unblock | Fixed |
 | [operations-287](bugs/operations-287-a-slow-backup-is-audited-twice.md) | A backup that needed a second cut was audited as two | Fixed |
 | [operations-421](bugs/operations-421-a-site-that-was-given-up-took-a-new-witness.md) | A site that a recovery had given up took a new witness, and served a second ledger | Fixed |
-| [operations-423](bugs/operations-423-a-restore-hid-a-stored-loss.md) | A restore dropped the finding of a lost history | Fixed |
+| [operations-423](bugs/operations-423-a-restore-hid-a-stored-loss.md) | A restore dropped the finding of a lost history | Partly fixed |
 | [operations-480](bugs/operations-480-the-console-misreported-payments.md) | The console misreported holds, returns, legs and references | Fixed |
 | [operations-481](bugs/operations-481-the-console-showed-a-lost-ledger.md) | The console showed a lost ledger as current, and did not follow the machines | Fixed |
 | [operations-482](bugs/operations-482-the-console-understated-outages.md) | The console understated outages, and hid approved proposals | Fixed |
@@ -687,6 +694,9 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-520](bugs/operations-520-a-test-froze-the-witness-for-too-long.md) | A test of the log froze the witness for too long | Fixed |
 | [operations-521](bugs/operations-521-a-restored-lab-lost-its-ports.md) | A lab lost its ports during a restore | Partly fixed |
 | [operations-525](bugs/operations-525-tests-assumed-who-wins-a-cut.md) | Tests of recovery assumed that site A wins a cut | Fixed |
+| [operations-554](bugs/operations-554-the-drill-of-expiries-needed-a-quiet-machine.md) | `drill mass-expiry` could not run on a starved machine | Fixed |
+| [operations-615](bugs/operations-615-a-hanging-witness-raised-no-alert.md) | A witness whose writes took ten seconds raised no alert | Fixed |
+| [operations-630](bugs/operations-630-three-false-alerts.md) | Alerts about verdicts and failovers were silenced, or fired without cause | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -703,12 +713,14 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-403](bugs/promises-403-an-intact-witness-had-missed-a-leader.md) | A recovery beside a witness that had merely been down paid a declined transfer | Fixed |
 | [promises-404](bugs/promises-404-a-recovery-makes-a-refused-opening.md) | A recovery made an opening that had been refused, and a payment reached another member | Fixed |
 | [promises-486](bugs/promises-486-tests-had-become-weaker.md) | Tests and promises had become weaker after failing runs | Fixed |
-| [promises-522](bugs/promises-522-a-doubtful-opening-takes-anothers-number.md) | An opening in doubt takes another member's number | Open |
+| [promises-522](bugs/promises-522-a-doubtful-opening-takes-anothers-number.md) | An opening in doubt takes another member's number | Fixed |
+| [promises-555](bugs/promises-555-a-test-of-approvals-needed-prompt-answers.md) | A test of approvals needed prompt answers | Fixed |
+| [promises-631](bugs/promises-631-promises-had-gained-excuses.md) | Five promises had gained excuses | Partly fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
 | [replication-4](bugs/replication-4-recover-trusts-disks-seen-to-be-old.md) | `recover` said that nothing can be lost, although the disks proved that two were old | Fixed |
-| [replication-5](bugs/replication-5-reverted-machine-votes-at-once.md) | A virtual machine that was reverted with its memory voted at once, on its old disk | Partly fixed |
+| [replication-5](bugs/replication-5-reverted-machine-votes-at-once.md) | A virtual machine that was reverted with its memory voted at once, on its old disk | Fixed |
 | [replication-6](bugs/replication-6-the-side-without-the-witness-settled.md) | During a cut, the site that held the grant settled transfers although it reached no witness | Fixed |
 | [replication-7](bugs/replication-7-a-partition-went-on-beside-a-waiting-one.md) | A partition went on with bad disks while another waited for the right ones | Fixed |
 | [replication-8](bugs/replication-8-the-wrong-nodes-withdraw.md) | A node that returned with lost commits of a later term made all the others withdraw | Fixed |
@@ -718,7 +730,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-12](bugs/replication-12-each-entry-copied-the-list-of-terms.md) | Each committed entry made a copy of the log's whole list of terms | Fixed |
 | [replication-14](bugs/replication-14-a-late-clock-reading-after-a-restart.md) | A restarted leader took a late clock reading for a recent one | Fixed |
 | [replication-15](bugs/replication-15-emptied-nodes-rejoin-a-partition-that-kept-its-leader.md) | While one partition waits for its volumes, the emptied nodes rejoin another that kept its leader | Fixed |
-| [replication-18](bugs/replication-18-a-reverted-leader-reuses-its-term.md) | A leader that is reverted with its memory logs other entries under the same term and index | Partly fixed |
+| [replication-18](bugs/replication-18-a-reverted-leader-reuses-its-term.md) | A leader that is reverted with its memory logs other entries under the same term and index | Fixed |
 | [replication-19](bugs/replication-19-two-partitions-wait-for-each-other.md) | Two restarted nodes each waited for the other's partition | Fixed |
 | [replication-20](bugs/replication-20-the-ledger-adopts-a-lost-topology.md) | A node that returns from a lost history makes the ledger adopt that history's moves | Partly fixed |
 | [replication-21](bugs/replication-21-moves-made-a-node-forget-its-withdrawal.md) | Ordinary moves made a node forget that it had withdrawn with lost commits | Fixed |
@@ -753,7 +765,10 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-114](bugs/replication-114-emptying-a-node-hides-the-transfers-that-it-held.md) | Emptying the node that holds lost transfers leaves no trace of the loss | Fixed |
 | [replication-115](bugs/replication-115-half-a-sector-at-the-witness-needed-a-recovery.md) | A power loss that left half a sector at the witness stopped the ledger until a recovery | Partly fixed |
 | [replication-116](bugs/replication-116-unevenly-slow-disks-were-evicted-late.md) | A site whose disks were all too slow, but unevenly, was evicted after six seconds | Fixed |
-| [replication-424](bugs/replication-424-half-a-sector-still-needs-a-recovery.md) | Half a sector at the witness still needs a recovery in two cases | Open |
+| [replication-424](bugs/replication-424-half-a-sector-still-needs-a-recovery.md) | Half a sector at the witness still needs a recovery in two cases | Fixed |
+| [replication-531](bugs/replication-531-what-a-copy-can-still-do.md) | Two reverted machines can lose a transfer, and a reverted leader gives early times | Open |
+| [replication-532](bugs/replication-532-two-slow-machines-of-a-site-need-the-witness.md) | With two slow machines in one site, some answers take 20 ms | Open |
+| [replication-533](bugs/replication-533-rules-that-no-test-needed.md) | Some safety rules had no test that needed them alone | Partly fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -826,7 +841,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-285](bugs/security-285-a-silent-grpc-call-over-http1.md) | A gRPC call over HTTP/1.1 could wait for its body for ever | Fixed |
 | [security-286](bugs/security-286-a-long-list-of-limits-stops-the-ledger.md) | A long list of rate limits stopped the ledger, and kept its author from being revoked | Fixed |
 | [security-400](bugs/security-400-a-restore-takes-an-older-backup.md) | A restore took an older backup, because the newest had been deleted | Fixed |
-| [security-401](bugs/security-401-a-copy-stays-out-of-the-audit-log.md) | An operator could copy the ledger, and keep that out of the audit log | Open |
+| [security-401](bugs/security-401-a-copy-stays-out-of-the-audit-log.md) | An operator could copy the ledger, and keep that out of the audit log | Fixed |
 | [security-402](bugs/security-402-earlier-rules-end-the-two-person-rule.md) | A restore that took the rules back turned the two-person rule off | Fixed |
 | [security-420](bugs/security-420-unwritten-statements-counted-as-saved.md) | The witness counted its statements as saved although the write had failed | Fixed |
 | [security-461](bugs/security-461-four-members-fill-the-memory-pool.md) | Four members could make a node refuse every other for lack of memory | Fixed |
@@ -837,12 +852,12 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-466](bugs/security-466-a-member-uses-up-anothers-id.md) | A member can use up another's transfer ID, if it can guess it | Open |
 | [security-467](bugs/security-467-stopped-nodes-vouch-for-a-revoked-key.md) | Nodes that have all missed a revocation vouch for the key to each other | Open |
 | [security-468](bugs/security-468-advisories-are-not-checked.md) | `cargo deny check advisories` has never given a result | Open |
-| [security-469](bugs/security-469-the-audit-log-can-miss-a-change-of-machines.md) | The audit log can miss who changed a machine or began a verification | Open |
+| [security-469](bugs/security-469-the-audit-log-can-miss-a-change-of-machines.md) | The audit log can miss who changed a machine or began a verification | Fixed |
 | [security-470](bugs/security-470-an-approval-from-before-the-upgrade.md) | An approval from before the upgrade did not bind the account's owner | Fixed |
 | [security-510](bugs/security-510-an-interrupted-addition-leaves-a-key-beyond-revocation.md) | After an interrupted `machines add`, another host's revocation missed the machine's key | Fixed |
-| [security-513](bugs/security-513-a-recovery-admits-an-abandoned-restores-keys.md) | A recovery makes the nodes' keys of an abandoned restore valid again | Open |
-| [security-514](bugs/security-514-a-replacement-ends-the-early-expiry.md) | Once site B's last node has been replaced, the other certificates expire together, and first | Open |
-| [security-524](bugs/security-524-a-recovery-forgets-the-last-backup.md) | After a recovery, a host forgets its last backup | Open |
+| [security-513](bugs/security-513-a-recovery-admits-an-abandoned-restores-keys.md) | A recovery makes the nodes' keys of an abandoned restore valid again | Fixed |
+| [security-514](bugs/security-514-a-replacement-ends-the-early-expiry.md) | Once site B's last node has been replaced, the other certificates expire together, and first | Fixed |
+| [security-524](bugs/security-524-a-recovery-forgets-the-last-backup.md) | After a recovery, a host forgets its last backup | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -897,7 +912,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-203](bugs/storage-203-a-deletion-takes-index-damage-for-a-failed-write.md) | One flipped bit in the ID index stopped a node at every start | Fixed |
 | [storage-204](bugs/storage-204-a-copy-that-has-rotted-in-s3-is-never-mended.md) | A copy that had rotted in S3 was neither mended nor reported | Fixed |
 | [storage-205](bugs/storage-205-verify-calls-a-damaged-store-sound.md) | `verify` met damage in a store, skipped the rest of it, and said `sound` | Fixed |
-| [storage-206](bugs/storage-206-verify-misses-an-id-that-was-decided-twice.md) | `verify` found nothing wrong with an ID that was decided twice | Partly fixed |
+| [storage-206](bugs/storage-206-verify-misses-an-id-that-was-decided-twice.md) | `verify` found nothing wrong with an ID that was decided twice | Fixed |
 | [storage-207](bugs/storage-207-rot-outruns-the-sample-of-objects.md) | An object could rot in one store for ever | Fixed |
 | [storage-209](bugs/storage-209-a-new-store-is-not-filled-from-full-ones.md) | A new store was never filled from stores that were full | Fixed |
 | [storage-210](bugs/storage-210-a-refilled-site-needs-its-lost-store.md) | A site that had lost its store did not always get its history back | Fixed |
@@ -912,6 +927,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-245](bugs/storage-245-disks-that-filled-in-turn-ended-their-nodes.md) | Disks that filled one after another ended their nodes one by one | Fixed |
 | [storage-280](bugs/storage-280-two-s3-tests-share-a-port.md) | Two tests of S3 sometimes shared a server | Fixed |
 | [storage-422](bugs/storage-422-a-destroyed-site-could-not-be-rebuilt.md) | With object storage, a destroyed site could not be rebuilt | Fixed |
+| [storage-571](bugs/storage-571-a-move-waited-for-a-verification.md) | A replica's move waited for a running verification | Fixed |
+| [storage-572](bugs/storage-572-a-restarted-idle-site-kept-old-segments.md) | A restarted site deleted no old segments while it was idle | Fixed |
 
 ## How to read an entry
 

@@ -81,14 +81,14 @@ impl Replica {
 
     /// Compares the log of a replica that has moved away with this one, if this replica leads. There is no
     /// verdict yet on a log that may only be ahead of this one, or that this log has not let go.
-    pub fn judge(&self, holder: NodeId, marks: Marks, recovered_in: u64) -> Option<Verdict> {
+    pub fn judge(&self, cluster: &ClusterView, holder: NodeId, marks: Marks) -> Option<Verdict> {
         self.leading()?;
-        let own = self.committed_position();
+        let (own, recovered_in) = (self.committed_position(), cluster.topology().recovered_in());
         if marks.contradict_log(self.log(), own, recovered_in) {
             let is_too_old = self.log().history().has_forgotten(marks.committed());
             return Some(if is_too_old { Verdict::TooOld } else { Verdict::Contradicted });
         }
-        (marks.committed().index <= own.index && self.has_let_go_of(holder))
+        (marks.committed().index <= own.index && self.has_let_go_of(cluster, holder))
             .then_some(Verdict::Confirmed)
     }
 
@@ -97,7 +97,7 @@ impl Replica {
     ///
     /// The topology does not say which `Vacated` ended the move, and both histories may have its position. So the
     /// replicas that remain must also have every commit without that copy.
-    fn has_let_go_of(&self, holder: NodeId) -> bool {
+    fn has_let_go_of(&self, cluster: &ClusterView, holder: NodeId) -> bool {
         let moved_at = self.group_config.changed_at;
         let keepers = self
             .group_config
@@ -105,7 +105,7 @@ impl Replica {
             .without(holder)
             .those(|it| self.matched(it) >= self.committed_here());
         self.log_config.vacated > 0
-            && self.group_config.is_wide_quorum(self.log_config.voters, keepers)
+            && self.is_wide_quorum(cluster, keepers)
             && !self.log_config.possible_voters.has(holder)
             && moved_at.index <= self.committed_here()
             && self.log().history().has(moved_at)
