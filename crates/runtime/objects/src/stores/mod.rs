@@ -46,6 +46,8 @@ pub struct Stores {
     suspects: Mutex<BTreeSet<Name>>,
     /// The reads that a store has failed or left unanswered, by the store's place.
     doubts: Mutex<BTreeMap<(usize, Name), Range<u64>>>,
+    /// When and why the latest upload failed, if it did.
+    failed_upload: Mutex<Option<(Instant, Error)>>,
     /// Taken only on drop.
     runtime: Option<Runtime>,
 }
@@ -71,6 +73,7 @@ impl Stores {
             deadlines,
             suspects: Mutex::default(),
             doubts: Mutex::default(),
+            failed_upload: Mutex::default(),
             runtime: Some(runtime),
         })
     }

@@ -1,13 +1,30 @@
 //! Finding out, without reading any object, whether the stores answer and what they lack.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use crate::{Fault, GROUP_LEN, Name, Series, Stores};
+use crate::{Error, Fault, GROUP_LEN, Name, Series, Stores};
+
+/// Longer than the pause between two attempts. After that, another node has taken the uploads over.
+const FAILED_UPLOAD_COUNTS_FOR: Duration = Duration::from_secs(600);
 
 impl Stores {
     /// Each store's name, and why this machine cannot use it, if it cannot. An empty store is usable.
     pub fn faults(&self) -> Vec<(String, Option<Fault>)> {
         self.ask_all(async |backend| (backend.name.clone(), self.reach(backend).await.err()))
+    }
+
+    /// Like [`Self::faults`], but a store that answers and has failed the latest upload has a fault too.
+    pub fn faults_to_report(&self) -> Vec<(String, Option<Fault>)> {
+        let mut all = self.faults();
+        if let Some((at, Error::Object { faults, .. })) = &*self.failed_upload.lock()
+            && at.elapsed() < FAILED_UPLOAD_COUNTS_FOR
+        {
+            for (name, fault) in all.iter_mut().filter(|it| it.1.is_none()) {
+                *fault = faults.iter().find(|it| it.0 == *name).map(|it| it.1.clone());
+            }
+        }
+        all
     }
 
     /// Those of these segments that a store lacks, or has with the wrong length. A store that cannot be

@@ -4,6 +4,8 @@
 //!
 //! Invariant: a copy counts only once it has been read back whole, and found equal.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use futures_util::future::join_all;
 use object_store::PutMode;
@@ -19,6 +21,12 @@ impl Stores {
     /// No object is written unless every store answers. One that is silent may hold other bytes under
     /// this name, and a read would then depend on which store it asked.
     pub fn upload(&self, name: Name, segment: &[u8]) -> Result<(), Error> {
+        let result = self.seal_and_spread(name, segment);
+        *self.failed_upload.lock() = result.clone().err().map(|error| (Instant::now(), error));
+        result
+    }
+
+    fn seal_and_spread(&self, name: Name, segment: &[u8]) -> Result<(), Error> {
         let copies = self.ask_all(async |backend| {
             backend.claim(&self.key.fingerprint(), self.deadlines.bulk).await?;
             self.copy_in(backend, name).await

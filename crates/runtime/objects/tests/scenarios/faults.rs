@@ -107,6 +107,20 @@ fn a_store_that_is_down_counts_neither_as_full_nor_as_wiped() {
     assert!(matches!(stores.faults()[..], [(_, None), (_, Some(_))]));
 }
 
+#[test]
+fn a_full_store_is_reported_until_it_takes_an_object() {
+    let (a, b): (_, Arc<Faulty>) = Default::default();
+    let stores = over(&a, &b, PATIENT);
+    stores.upload(SERIES.name(7), &segment(1)).unwrap();
+    b.set(Mode::Full);
+    assert_says(stores.upload(NAME, &segment(1)), "store b failed");
+    assert_eq!(stores.mend(SERIES.name(7)), Ok(0));
+    assert!(matches!(stores.faults_to_report()[..], [(_, None), (_, Some(_))]));
+    b.set(Mode::Sound);
+    stores.upload(NAME, &segment(1)).unwrap();
+    assert!(matches!(stores.faults_to_report()[..], [(_, None), (_, None)]));
+}
+
 /// A server with checksums of its own sends an error, and never the wrong bytes.
 #[test]
 fn a_copy_that_its_store_fails_to_give_counts_as_damaged_and_is_replaced() {

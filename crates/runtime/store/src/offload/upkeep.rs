@@ -50,7 +50,7 @@ impl Upkeep {
             name,
             fault: fault.map(|it| it.to_string()),
         };
-        let stores: Vec<_> = stores.faults().into_iter().map(status).collect();
+        let stores: Vec<_> = stores.faults_to_report().into_iter().map(status).collect();
         let short = self.short.lock();
         let errors = || short.values().flatten().map(|(_, error)| error);
         let losses = || errors().filter(|it| it.is_loss_in(stores.len()));

@@ -1,4 +1,4 @@
-# operations-630: Alerts about verdicts and failovers were silenced, or fired without cause
+# operations-630: Alerts were silenced, or fired without cause
 
 **Status:** Fixed.
 
@@ -9,8 +9,9 @@
 | One clock was a day ahead during a `verify`. For a day, no later verdict raised or ended an alert | The latest verdict was chosen by the clock of the node that noted it | A duty's time is at most the ledger's time of its entry | `neither_a_fast_clock_nor_a_late_note_hides_the_latest_verdict` |
 | A check of an older copy ended the alert about a damaged newest backup | `backup check` knew that the copy was outdated, and still reported it | It reports no such verdict | `the_metrics_show_a_failed_backup_check_until_one_passes` |
 | `MeridianFlapping` fired after one failover | A node that starts empty reports grant 0, and `changes` counted the fall and the rise | Both are subtracted | `a node that starts empty after one failover is no flapping` |
+| A full object store stopped all uploads, and nothing said so | Only a read of its label judged a store | The status and the metric also count the latest upload | `a_full_store_is_reported_until_it_takes_an_object` |
 
-Each test failed without its fix. Ordering by the entry's number was suggested, but a cut-off node logs its old note late, which would then end a newer alert.
+The first three tests failed without their fixes. The fourth calls a new function, so only the tester's script was seen to fail. Ordering by the entry's number was suggested, but a cut-off node logs its old note late, which would then end a newer alert.
 
 ## Left as it is
 - A check on a host that lacks the signer's certificate raises the alert. A forgery looks the same, so silence would be worse.
