@@ -1,0 +1,16 @@
+# promises-556: Another member's hold keeps an empty account from being closed
+
+**Status:** Open. Two promises contradict each other.
+
+**Found by:** A model acting as a tester, on real processes.
+
+**How it showed.** Closing an empty account to which a hold was open got `funds_held`. A credit that fitted only without that hold was declined with `overflow`.
+
+**Cause.** That is the fix of [ledger-183](ledger-183-a-payer-cancels-its-hold-by-filling-an-account.md).
+
+**Why no fix is possible.** An emptied account can be closed at once, no money moves into a closed account, and only a block stops a post. With an open hold, one of the three must give way.
+The first does, because the operator can void the hold and then close the account. The same goes for the room in an account, which needs a balance near 2^63.
+
+**Test.** `p10_neither_a_funding_nor_a_closing_stops_a_post` shows the one broken under rules 4, and the other under rules 5. A test that demanded both could never pass.
+
+**Cost.** None.
