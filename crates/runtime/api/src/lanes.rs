@@ -8,7 +8,8 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 /// A few threads, which requests get in the order of their arrival.
 #[derive(Clone, Debug)]
@@ -24,6 +25,8 @@ pub(crate) struct Lanes {
     pub surveys: Lane,
     /// Changes and writes the policy's file.
     pub policy: Lane,
+    /// When the tenant may next change the policy.
+    pub next_amendment: Mutex<Instant>,
     /// Reads for a backup. A snapshot keeps its turn until its caller has taken nearly all of it.
     pub backups: Lane,
 }
@@ -31,7 +34,14 @@ pub(crate) struct Lanes {
 impl Default for Lanes {
     fn default() -> Self {
         let lane = |threads| Lane(Semaphore::new(threads).into());
-        Self { metrics: lane(1), surveys: lane(1), policy: lane(1), backups: lane(4) }
+        let next_amendment = Instant::now().into();
+        Self {
+            metrics: lane(1),
+            surveys: lane(1),
+            policy: lane(1),
+            next_amendment,
+            backups: lane(4),
+        }
     }
 }
 

@@ -118,3 +118,16 @@ async fn a_grpc_call_whose_body_never_comes_over_http1_is_ended() {
     let len = read.await.expect("the node waits for ever").unwrap();
     assert!(String::from_utf8_lossy(&response[..len]).contains("grpc-status: 14"));
 }
+
+#[tokio::test]
+async fn one_operators_changes_to_a_long_policy_are_paced() {
+    let world = World::start();
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let began = std::time::Instant::now();
+    for members in [1_000, 1, 2, 3, 4, 5] {
+        let limit = |member: u16| (member.to_string(), json!({ "reads_per_s": members }));
+        let limits = serde_json::Map::from_iter((1..=members).map(limit));
+        assert_eq!(operator.post("/v1/policy", json!({ "limits": limits })).await.0, 200);
+    }
+    assert!(began.elapsed().as_secs() >= 2, "each change goes to every node at once");
+}
