@@ -485,6 +485,50 @@ fn an_ordered_batch_is_paid_as_far_as_any_proposals_approve_it() {
 }
 
 #[test]
+fn it_takes_two_operators_to_revoke_the_others_or_the_members_or_the_nodes() {
+    let house = House::start();
+    house.yes("approvals on");
+    house.yes("certs issue --operator carol --member 9 --member 10");
+    let is_refused = |whom: &str| {
+        let words = format!("certs revoke {whom} --as alice --cluster lab.json");
+        house.0.refuse(&words, "second operator");
+    };
+    let members = "--member 7 --member 8 --member 9 --member 10";
+    for whom in ["--operator bob --operator operator", members, "--node a1 --node b1 --force"] {
+        is_refused(whom);
+    }
+    // Neither an early time nor a repeat gets Alice any further.
+    let first = Certificate::load(&house.0.cluster().operator.cert).unwrap().serial;
+    let early = json!({ "revoke": [first], "at_ms": 1 });
+    assert_eq!(house.https("alice", "a1", "POST /v1/policy", early).0, 200);
+    is_refused("--operator carol");
+    is_refused("--operator carol");
+    is_refused(members);
+    house.yes(&format!("certs revoke {members} --as bob --timeout 60"));
+    house.yes("certs revoke --operator alice --as bob --timeout 60");
+    house.yes("certs revoke --node a3 --force --as bob --timeout 60");
+    house.0.refuse("certs revoke --node b3 --force --as bob --cluster lab.json", "second operator");
+}
+
+#[test]
+fn one_operator_revokes_no_more_by_asking_every_node_at_once() {
+    let house = House::start();
+    house.yes("approvals on");
+    let nodes = ["a1", "a2", "a3", "b1", "b2", "b3"];
+    let victims = nodes.map(|node| {
+        house.yes(&format!("certs issue --operator {node}"));
+        let file = house.0.path().join(format!("operator/{node}.pem"));
+        (node, json!({ "revoke": [Certificate::load(&file).unwrap().serial] }))
+    });
+    let revoke = |(node, body)| house.https("alice", node, "POST /v1/policy", body).0;
+    let statuses = std::thread::scope(|scope| {
+        victims.map(|it| scope.spawn(move || revoke(it))).map(|it| it.join().unwrap())
+    });
+    assert!(statuses.iter().filter(|&&it| it == 409).count() >= 5, "{statuses:?}");
+    house.yes("certs revoke --operator alice --as bob --timeout 60");
+}
+
+#[test]
 fn no_vote_of_a_revoked_key_counts_and_its_replacement_votes_anew() {
     let house = House::start();
     house.yes("approvals on --as alice");

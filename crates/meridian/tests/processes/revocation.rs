@@ -869,14 +869,15 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "one key has shut every other operator out")]
-    fn one_operator_cannot_revoke_all_the_others() {
-        let world = World::start();
-        let name = "mallory".parse().unwrap();
-        world.cluster.issue_to_operator(name, service::Roles::all(), None).unwrap();
-        let (thief, operator) = (world.cluster.clone().acting_as(name), Caller::Operator);
-        let other = Certificate::load(&world.cluster.operator.cert).unwrap().serial;
+    fn one_of_two_operators_cannot_revoke_the_other() {
+        let dir = TestDir::with_lab();
+        dir.succeed("certs issue --operator mallory --cluster lab.json");
+        dir.succeed("approvals on --cluster lab.json --timeout 60");
+        let (cluster, operator) = (dir.cluster(), Caller::Operator);
+        let thief = cluster.clone().acting_as("mallory".parse().unwrap());
+        let other = Certificate::load(&cluster.operator.cert).unwrap().serial;
         https(&thief, operator, "a1", "POST /v1/policy", &json!({ "revoke": [other] })).unwrap();
-        let answer = https(&world.cluster, operator, "a1", "GET /v1/policy", &Value::Null);
+        let answer = https(&cluster, operator, "a1", "GET /v1/policy", &Value::Null);
         assert_eq!(answer.unwrap().0, 200, "one key has shut every other operator out");
     }
 

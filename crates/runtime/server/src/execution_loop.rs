@@ -2,6 +2,7 @@
 //! its effects. `placement` says which thread gives it those turns.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Instant, SystemTime};
 
 use anyhow::Result;
@@ -95,6 +96,7 @@ impl ExecutionLoop {
         }
         self.iterate(Scope::Full)?;
         self.publish_full_queues();
+        self.inboxes.lets_one_operator_act.store(self.stage.lets_one_operator_act(), Relaxed);
         self.peers.0.releases.require(self.stage.known_rules());
         self.stage.note_turn(self.started.elapsed() - now);
         Ok(())

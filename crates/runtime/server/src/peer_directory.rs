@@ -150,17 +150,17 @@ impl PeerDirectory {
         self.linked_with.write().unwrap_or_else(PoisonError::into_inner).insert(peer, serial);
     }
 
-    /// The nodes that made their latest links with such a certificate. It includes this one.
-    pub fn nodes_linked_with(&self, is_such: impl Fn(Serial) -> bool) -> Vec<String> {
+    /// The certificate with which each node made its latest link. It includes this one's own.
+    pub fn linked_certificates(&self) -> Vec<(String, Serial)> {
         let Some(topology) = self.topology() else { return Vec::new() };
         let own = Certificate::load(&self.me.cert).ok().map(|it| it.serial);
         let linked_with = self.linked_with.read().unwrap_or_else(PoisonError::into_inner);
-        let has_one = |node: &NodeId| {
-            let is_me = topology.name(*node) == self.me.name;
-            let serial = if is_me { own } else { linked_with.get(node).copied() };
-            serial.is_some_and(&is_such)
+        let of_node = |node: NodeId| {
+            let name = topology.name(node).to_owned();
+            let serial = if name == self.me.name { own } else { linked_with.get(&node).copied() };
+            Some((name, serial?))
         };
-        topology.nodes().filter(has_one).map(|node| topology.name(node).to_owned()).collect()
+        topology.nodes().filter_map(of_node).collect()
     }
 
     fn route(&self, name: &str, address: &str) -> (String, String) {

@@ -231,17 +231,17 @@ impl Policy {
 
     /// An amendment that has a time of its own leaves any later change in force.
     pub fn amend(&mut self, mut amendment: Amendment, stamp: Stamp) {
+        for serial in amendment.revoke.drain(..) {
+            self.revoked.entry(serial).or_insert(stamp);
+        }
         if let Some(at_ms) = amendment.at_ms.take() {
             let latest = AT_MS_MAX.max(self.last_set_at_ms().saturating_add(1));
             let mut change = Self::default();
             change.amend(amendment, Stamp { at_ms: at_ms.min(latest), ..stamp });
             return self.merge(change);
         }
-        let Amendment { revoke, force: _, limits, drain, evict, evict_over_ms, at_ms: _ } =
+        let Amendment { revoke: _, force: _, limits, drain, evict, evict_over_ms, at_ms: _ } =
             amendment;
-        for serial in revoke {
-            self.revoked.entry(serial).or_insert(stamp);
-        }
         for (target, limit) in limits {
             let set = stamp.after(self.limits.get(&target).map(|old| old.set));
             self.limits.insert(target, LimitSet { set, limit });

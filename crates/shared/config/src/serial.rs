@@ -134,6 +134,20 @@ impl Serial {
         }
     }
 
+    pub fn is_of_any_member(self) -> bool {
+        self.0 & KIND == MEMBER
+    }
+
+    pub fn is_of_any_node(self) -> bool {
+        self.0 & KIND == NODE || self.is_range() && self.0 & KIND == EVERY_NODE
+    }
+
+    /// What nodes tell each other when `operator` is about to revoke this number's holder. It is a range
+    /// that covers nothing, which no operator may send, and so cannot forge.
+    pub fn announced_by(self, operator: &Identity) -> Self {
+        Self(RANGE | self.0 & HOLDER | holder_bits(operator) >> 92)
+    }
+
     pub fn is_of_node(self, name: &str) -> bool {
         self.is_of(&Identity::Node(name.to_owned()))
     }

@@ -124,6 +124,11 @@ impl ExecutionStage {
         self.rules().max(Some(self.gateway.rules()).filter(|&it| it > Rules::V1))
     }
 
+    /// Whether the two-person rule is known to be off. It is not until a replica here has finished an epoch.
+    pub fn lets_one_operator_act(&self) -> bool {
+        self.rules().is_some() && self.replicas.values().all(|it| !it.ledger().is_two_person())
+    }
+
     /// This node's replica of the partition, if it has one.
     pub fn executor(&self, partition: PartitionId) -> Option<&Executor> {
         self.replicas.get(&partition).map(Replica::executor)

@@ -19,6 +19,7 @@ mod proposals;
 mod request;
 mod response;
 mod routes;
+mod second_operator;
 mod unparsed;
 mod upgrade;
 mod verdicts;
@@ -72,6 +73,7 @@ struct Shared {
     /// An amendment that would shut a node out holds this from its check until it has taken effect.
     /// Two could otherwise each pass the check, and stop the ledger between them.
     amendment_turn: Mutex<()>,
+    unconfirmed: second_operator::Unconfirmed,
     /// The earliest time at which a backup's next read may begin. Its lock makes the reads run one at
     /// a time.
     next_backup_read: Arc<Mutex<Instant>>,
@@ -127,6 +129,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>, callers: Arc<Callers>) -> Router {
         callers,
         duties: DutyReader::new(),
         amendment_turn: Mutex::default(),
+        unconfirmed: Default::default(),
         noted: Mutex::default(),
         notes: Lanes::default().policy,
         next_backup_read: Arc::new(Mutex::new(Instant::now())),
