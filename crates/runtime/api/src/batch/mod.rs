@@ -10,7 +10,7 @@
 //! answer, or is before it in the same chain. That holds even if the two share no account, because
 //! the later one could otherwise get the earlier time, or fall into an earlier cut-off. If a transfer
 //! gets `retry`, those that wait for it are not started and get `retry` too, so they keep their order
-//! when they are resent. Only a transfer whose ID is known to be used stands outside the order, since
+//! when they are resent. Only a transfer that has a stored answer stands outside the order, since
 //! it can have no effect.
 //!
 //! A refusal that [may change](Finality::MayChange) is not final in that sense, and stops an ordered
@@ -24,7 +24,7 @@ mod stopped;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use ledger::{AccountId, Payment, PaymentStep, Rules, TransferId};
+use ledger::{AccountId, Payment, PaymentStep, Rules};
 use service::{Call, Chain, Finality, PaymentCall, PaymentReply, Reply, RetryReason, Sealed};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -92,8 +92,8 @@ async fn run_in_order(
         // If a resent batch spent its time on replays, one after another, it might never get further.
         if may_look_up && is_resent && schedule.steps_left() >= STEPS_WORTH_A_LOOKUP {
             may_look_up = false;
-            let used = used_ids(session, schedule.ids_left()).await;
-            schedule.pass_over(&used);
+            let left = Vec::from_iter(schedule.transfers_left().map(Ok));
+            schedule.pass_over(resent::stored_answers(session, &left).await);
         }
         if Instant::now() < last_start {
             session.submit(schedule.start().into_iter(), &sender);
@@ -124,21 +124,6 @@ fn repeats_a_decision(reply: &Reply) -> bool {
         Reply::Payment(reply) => matches!(**reply, PaymentReply::Decided { replayed: true, .. }),
         reply => matches!(reply, Reply::Decided { replayed: true, .. } | Reply::Conflict),
     }
-}
-
-/// Looks the IDs up, all at once. One whose lookup is refused counts as unused, which is safe.
-async fn used_ids(session: &Session, ids: Vec<TransferId>) -> HashSet<TransferId> {
-    let (sender, mut answers) = mpsc::unbounded_channel();
-    session.submit((0..).zip(ids.iter().copied().map(Call::Lookup)), &sender);
-    drop(sender);
-    let mut used = HashSet::new();
-    while let Ok(Some(answer)) = timeout(REPLY_TIMEOUT, answers.recv()).await {
-        // A lookup is forbidden only if the ID holds a transfer between other members.
-        if answer.reply.finality() == Finality::Stored || answer.reply == Reply::Forbidden {
-            used.insert(ids[answer.tag as usize]);
-        }
-    }
-    used
 }
 
 /// The call that makes these transfers. Plain transfers get a call that works under all rules.
@@ -216,25 +201,26 @@ impl Schedule {
         self.startable.first().map_or(0, |next| self.steps.len() - next)
     }
 
-    fn ids_left(&self) -> Vec<TransferId> {
-        let indexes = self.steps.iter().flat_map(|step| &step.transfers);
-        indexes.map(|&index| self.transfers[index].payment.id).collect()
+    fn transfers_left(&self) -> impl Iterator<Item = PaymentStep> {
+        self.steps.iter().flat_map(|step| &step.transfers).map(|&index| *self.transfers[index])
     }
 
-    /// Takes the steps that have only used IDs out of an ordered batch's order, so that they start at
-    /// once. No step may be running.
-    fn pass_over(&mut self, used: &HashSet<TransferId>) {
-        let left = self.steps.len() - self.steps_left()..self.steps.len();
-        let (replays, others): (Vec<_>, Vec<_>) = left.partition(|&step| {
-            self.steps[step]
-                .transfers
-                .iter()
-                .all(|&index| used.contains(&self.transfers[index].payment.id))
-        });
-        self.steps.iter_mut().for_each(|step| step.next = None);
-        others.windows(2).for_each(|pair| self.steps[pair[0]].next = Some(pair[1]));
-        // The new step goes first, so that the replays cannot use up the caller's allowance before it.
-        self.startable = others.into_iter().take(1).chain(replays).collect();
+    /// Takes those of [`Self::transfers_left`] that have a stored answer out of the order. A used ID is not
+    /// enough, since its transfer may get a refusal that stops the batch. No step may be running.
+    fn pass_over(&mut self, stored: Vec<Option<Sealed<Reply>>>) {
+        let (mut stored, mut left) = (stored.into_iter(), Vec::new());
+        for (at, step) in self.steps.iter_mut().enumerate() {
+            for index in std::mem::take(&mut step.transfers) {
+                match stored.next().flatten() {
+                    Some(reply) => self.replies[index] = reply,
+                    None => step.transfers.push(index),
+                }
+            }
+            step.next = None;
+            left.extend((!step.transfers.is_empty()).then_some(at));
+        }
+        left.windows(2).for_each(|pair| self.steps[pair[0]].next = Some(pair[1]));
+        self.startable = left.into_iter().take(1).collect();
     }
 
     /// Returns the calls that are ready to start, each tagged with its step.
@@ -357,7 +343,7 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
-    use ledger::Transfer;
+    use ledger::{Transfer, TransferId};
 
     use super::*;
 

@@ -5,12 +5,13 @@
 //! effect, so they stand outside an ordered batch's order.
 
 use ledger::PaymentStep;
-use service::{Finality, Reply, Sealed};
-use tokio::time::{Instant, timeout_at};
+use service::{Call, Finality, PaymentCall, Reply, Sealed};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout, timeout_at};
 use wire::Problem;
 
-use super::{independent, run_all, used_ids};
-use crate::backend::Session;
+use super::run_all;
+use crate::backend::{REPLY_TIMEOUT, Session};
 
 pub(super) async fn run(
     session: &Session,
@@ -19,7 +20,7 @@ pub(super) async fn run(
     ordered: bool,
     last_start: Instant,
 ) -> Vec<Result<Reply, Problem>> {
-    let stored = timeout_at(last_start, stored_answers(prepaid, &items, last_start)).await;
+    let stored = timeout_at(last_start, stored_answers(prepaid, &items)).await;
     let stored = stored.unwrap_or_else(|_| vec![None; items.len()]);
     let rest = items.into_iter().zip(&stored).filter(|(_, stored)| stored.is_none());
     let rest = Vec::from_iter(rest.map(|(item, _)| item));
@@ -31,19 +32,29 @@ pub(super) async fn run(
         .collect()
 }
 
-async fn stored_answers(
+/// Looks the IDs up, and replays the used ones. One whose lookup is refused counts as unused, which is safe.
+pub(super) async fn stored_answers(
     session: &Session,
     items: &[Result<PaymentStep, Problem>],
-    last_start: Instant,
 ) -> Vec<Option<Sealed<Reply>>> {
-    let used = used_ids(session, items.iter().flatten().map(|it| it.payment.id).collect()).await;
-    let is_used = |&at: &usize| items[at].as_ref().is_ok_and(|it| used.contains(&it.payment.id));
-    let places = Vec::from_iter((0..items.len()).filter(is_used));
-    let replays = Vec::from_iter(places.iter().map(|&at| items[at].clone()));
-    let replies = independent::run(session, replays.into_iter(), last_start).await;
-    let mut answers = vec![None; items.len()];
-    for (at, reply) in places.into_iter().zip(replies) {
-        answers[at] = reply.ok().filter(|it| it.finality() == Finality::Stored).map(Sealed::from);
+    let lookups = items.iter().map(|it| Some(Call::Lookup(it.as_ref().ok()?.payment.id)));
+    let found = call_at_once(session, lookups.collect()).await;
+    // A lookup is forbidden only if the ID holds a transfer between other members.
+    let is_used =
+        |it: &Sealed<Reply>| it.finality() == Finality::Stored || **it == Reply::Forbidden;
+    let replays = items.iter().zip(found).map(|(item, found)| {
+        found.filter(is_used).and(item.as_ref().ok()).map(|&it| PaymentCall::Begin(it).into())
+    });
+    let replies = call_at_once(session, replays.collect()).await;
+    replies.into_iter().map(|it| it.filter(|it| it.finality() == Finality::Stored)).collect()
+}
+
+async fn call_at_once(session: &Session, calls: Vec<Option<Call>>) -> Vec<Option<Sealed<Reply>>> {
+    let (mut replies, (sender, mut answers)) = (vec![None; calls.len()], mpsc::unbounded_channel());
+    session.submit((0..).zip(calls).filter_map(|(tag, call)| Some((tag, call?))), &sender);
+    drop(sender);
+    while let Ok(Some(answer)) = timeout(REPLY_TIMEOUT, answers.recv()).await {
+        replies[answer.tag as usize] = Some(answer.reply);
     }
-    answers
+    replies
 }

@@ -62,8 +62,8 @@ async fn a_resent_batch_passes_over_its_decided_part_in_a_few_rounds() {
     assert_eq!(submit(&world, &transfers[..200]).await, ["settled"; 200]);
     let before = world.nodes[0].rounds();
     assert_eq!(submit(&world, &transfers).await, ["settled"; 210]);
-    // The first transfer, the lookups, the other replays with the first new one, and the other nine.
-    assert_eq!(world.nodes[0].rounds() - before, 3 + 9);
+    // The first transfer, the lookups, the other replays, and then the ten new ones.
+    assert_eq!(world.nodes[0].rounds() - before, 3 + 10);
 }
 
 #[tokio::test]
@@ -265,6 +265,19 @@ async fn a_stopped_batch_gives_the_stored_answers_of_used_ids() {
     let reasons = Vec::from_iter(results.iter().map(|it| it["reason"].as_str().unwrap_or("")));
     assert_eq!(reasons, ["debit_not_open", "", "batch_stopped", "id_already_used"]);
     assert_eq!((&results[1]["replayed"], world.balance(2)), (&json!(true), 8));
+}
+
+/// The batch is long enough for a resend to pass over its used IDs.
+#[tokio::test]
+async fn a_used_id_with_an_unopened_debit_account_stops_a_resent_batch_too() {
+    let world = World::start();
+    world.book.lock().unwrap().open(opening(60, 7, 100));
+    submit(&world, &[order(2, 1, 3, 1)]).await;
+    let mut transfers = vec![order(1, 1, 3, 1), order(2, 50, 3, 1)];
+    transfers.extend((3..43).zip([1, 60].repeat(20)).map(|(id, debit)| order(id, debit, 2, 1)));
+    let first = submit(&world, &transfers).await;
+    assert_eq!(first[..3], ["settled", "debit_not_open", "batch_stopped"]);
+    assert_eq!((submit(&world, &transfers).await, world.balance(2)), (first, 0));
 }
 
 /// The limit allows a fraction of the lookups in the time that a batch has.
