@@ -14,5 +14,8 @@ were not revoked and only that node were reachable, where it must go on. A list 
 Only a proof of freshness that one node cannot make would close it: certificates that last hours, which need the authority's key online, or answers signed by a quorum. Each is a new design.
 [Decision 149](../decisions/149-node-certificates-last-a-year.md) shortened the lifetime instead.
 
+A fetched list would also let one false node tell a client that all the others are revoked. So the fix is a defence against a data node that lies, which is a feature that the design lacks.
+No promise covers this: [the manual](../../docs/security.md#what-is-not-defended) lists it as not defended.
+
 ## Tests
 `a_client_believes_no_node_whose_key_is_revoked` is expected to fail. It shows the easier case, in which the client can reach nodes that know.

@@ -13,6 +13,7 @@ be named as stopped, and it would keep a site's last two machines and the witnes
 
 An empty node has the same choice among peers that know no better. A revocation that only the witness has, without a data node's signature, cannot be enforced, or the witness's key could revoke anybody.
 
+The defaults do not allow it: without `--stopped`, the revocation succeeds only once every node has saved it. Beyond that, a fix is a defence against a data node that lies, which is a feature.
 Copying `policy` to such a node before it starts prevents it, and the command says so whenever `--stopped` was needed.
 
 A member's revocation also assumes that a paused machine's monotonic clock runs. If it stands still, the node counts as in touch for up to half a second after it resumes. It still cannot commit or pass a read barrier
