@@ -17,5 +17,5 @@ A decline is matched by its ID alone, since exact terms missed some ([clients-17
 A plain transfer of 1 to an account that does not exist is never refused: that is how step 3 uses an ID up, again after each change.
 
 ## What it does not cover
-Declines that were reported on another machine, by an earlier release, over HTTP or by a library, and declined returns. If the directory cannot be written, the command says so and goes on.
+Declines that were reported on another machine, by an earlier release, over HTTP or by a library, or only by `lookup`, and a return's conflicts. If the directory cannot be written, the command says so and goes on.
 For all those, step 3 of the manual is the only protection.

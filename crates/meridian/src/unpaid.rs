@@ -19,8 +19,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use client::{BalanceAnswer, CallError, Client, PaymentAnswer, ReadError, call_each};
 use config::Cluster;
-use ledger::{Outcome, PaymentStep, StepAction, StepOutcome, Transfer};
-use service::{PaymentHistory, PaymentReply, Reply};
+use ledger::{
+    AccountStatus, FollowUp, Outcome, PaymentStep, ReturnId, StepAction, StepOutcome, Transfer,
+    TransferId,
+};
+use service::{PaymentHistory, PaymentReply, Reply, StepKind};
 use uuid::Uuid;
 use wire::text;
 
@@ -29,6 +32,7 @@ use crate::report::remark;
 const FILE: &str = "unpaid-transfers.txt";
 const LOOKUPS_IN_FLIGHT: usize = 100;
 const NAMED_MAX: usize = 10;
+const UNUSED: &str = "would be paid now";
 const PAID: &str = "has been paid in this ledger, so its replacement must not be";
 const HELD: &str = "was a hold: in the place of step 3, resend the hold and any post or void";
 
@@ -58,7 +62,9 @@ impl Unpaid {
                 for line in BufReader::new(File::open(&path).with_context(unreadable)?).split(b'\n')
                 {
                     // A line that a crash has torn was never reported.
-                    let line = line.with_context(unreadable)?;
+                    let mut line = line.with_context(unreadable)?;
+                    // An editor may have added a byte-order mark or saved UTF-16, after which more was appended.
+                    line.retain(|&byte| byte != 0 && byte.is_ascii());
                     if let Some((ledger, transfer)) = String::from_utf8_lossy(&line).split_once(' ')
                         && ledger.parse().is_ok_and(|ledger: Uuid| ledger < cluster.id)
                     {
@@ -84,7 +90,7 @@ impl Unpaid {
             }
             let danger = match client.stored_answer(step).await? {
                 None if as_unheld(&step).is_some_and(|it| self.earlier.contains(&it)) => Some(HELD),
-                None => Some("would be paid now"),
+                None => Some(UNUSED),
                 Some(PaymentAnswer::Decided { result, .. })
                     if !matches!(result.outcome, StepOutcome::Declined(_)) =>
                 {
@@ -99,7 +105,38 @@ impl Unpaid {
             Ok::<_, CallError>(danger.map(|it| format!("{} {it}", text::of_id(step.payment.id))))
         };
         let dangers = call_each(steps, LOOKUPS_IN_FLIGHT, danger).await;
-        let mut dangers: Vec<_> = match dangers.into_iter().collect::<Result<Vec<_>, _>>() {
+        self.refuse(dangers.into_iter().collect())
+    }
+
+    /// The same for a return.
+    pub async fn check_follow_up(
+        &self,
+        client: &Client,
+        id: TransferId,
+        step: FollowUp,
+    ) -> Result<()> {
+        let FollowUp::Return(return_id, amount, _) = step else { return Ok(()) };
+        let name = as_declined_return(id, return_id);
+        if !self.earlier.contains(&name) {
+            return Ok(());
+        }
+        let danger = async {
+            let Some(payment) = look_up(client, id).await? else { return Ok(Some(UNUSED)) };
+            let is_it = |kind| matches!(kind, StepKind::Return(it, _) if it == return_id);
+            if let Some((_, result)) = payment.steps.iter().find(|it| is_it(it.0)) {
+                return Ok((result.outcome == StepOutcome::Settled).then_some(PAID));
+            }
+            // A return of 1 from a blocked account is how its ID is used up.
+            let payee = client.balance(payment.terms.payment.first_leg().credit).await?;
+            let is_blocked =
+                matches!(payee, BalanceAnswer::Account(it) if it.status != AccountStatus::Open);
+            Ok((amount.get() != 1 || !is_blocked).then_some(UNUSED))
+        };
+        self.refuse(danger.await.map(|it| vec![it.map(|it| format!("{name} {it}"))]))
+    }
+
+    fn refuse(&self, dangers: Result<Vec<Option<String>>, CallError>) -> Result<()> {
+        let mut dangers: Vec<_> = match dangers {
             Ok(dangers) => dangers.into_iter().flatten().collect(),
             Err(CallError::LedgerChanged(change)) => return Err(change.into()),
             Err(CallError::NoAnswer(error)) => bail!("nothing was sent: {}", error.last),
@@ -123,18 +160,20 @@ impl Unpaid {
 
     /// Notes the transfer if the reply says that it will never be paid under its ID.
     pub fn note(&mut self, step: &PaymentStep, reply: &Reply) {
-        let transfer = match reply {
-            Reply::Conflict => as_conflict(step),
-            Reply::Decided { outcome: Outcome::Declined(_), .. } => as_declined(step),
-            Reply::Payment(reply)
-                if let PaymentReply::Decided { result, .. } = **reply
-                    && matches!(result.outcome, StepOutcome::Declined(_)) =>
-            {
-                as_declined(step)
-            }
-            _ => return,
-        };
-        self.write(&transfer);
+        if *reply == Reply::Conflict {
+            self.write(&as_conflict(step));
+        } else if is_decline(reply) {
+            self.write(&as_declined(step));
+        }
+    }
+
+    /// Notes a return if the reply declines it.
+    pub fn note_follow_up(&mut self, id: TransferId, step: FollowUp, reply: &Reply) {
+        if let FollowUp::Return(return_id, ..) = step
+            && is_decline(reply)
+        {
+            self.write(&as_declined_return(id, return_id));
+        }
     }
 
     /// Notes a transfer if `twin`, which has its ID, accounts and amount, is a hold that has not settled
@@ -200,9 +239,13 @@ pub async fn paid_or_held(
     client: &Client,
     step: PaymentStep,
 ) -> Result<Option<PaymentHistory>, CallError> {
-    match client.look_up_payment(step.payment.id).await {
-        Ok(found) => Ok(found
-            .filter(|it| matches!(it.state().outcome, StepOutcome::Settled | StepOutcome::Held))),
+    let found = look_up(client, step.payment.id).await?;
+    Ok(found.filter(|it| matches!(it.state().outcome, StepOutcome::Settled | StepOutcome::Held)))
+}
+
+async fn look_up(client: &Client, id: TransferId) -> Result<Option<PaymentHistory>, CallError> {
+    match client.look_up_payment(id).await {
+        Ok(found) => Ok(found),
         Err(ReadError::Refused(_)) => Ok(None),
         Err(ReadError::NoAnswer(error)) => Err(error.into()),
         Err(ReadError::LedgerChanged(change)) => Err(change.into()),
@@ -216,6 +259,19 @@ async fn only_uses_up_its_id(client: &Client, step: &PaymentStep) -> Result<bool
     Ok(leg.amount.get() == 1
         && *step == leg.into()
         && matches!(client.balance(leg.credit).await?, BalanceAnswer::UnknownAccount))
+}
+
+fn is_decline(reply: &Reply) -> bool {
+    match reply {
+        Reply::Payment(reply) if let PaymentReply::Decided { result, .. } = **reply => {
+            matches!(result.outcome, StepOutcome::Declined(_))
+        }
+        reply => matches!(reply, Reply::Decided { outcome: Outcome::Declined(_), .. }),
+    }
+}
+
+fn as_declined_return(id: TransferId, return_id: ReturnId) -> String {
+    format!("{} return {}", text::of_id(id), text::of_return_id(return_id))
 }
 
 fn as_declined(step: &PaymentStep) -> String {

@@ -4,11 +4,11 @@ use ledger::{Amount, FollowUp, ReasonCode, ReturnId, TransferId};
 use service::{PaymentCall, Reply};
 use wire::text;
 
-use super::transfer::report_step;
+use super::transfer::{report_step, send_checked};
 use crate::arguments::ClientArgs;
 use crate::proposing::{ProposeArgs, propose};
 use crate::report::Report;
-use crate::runtime::block_on;
+use crate::unpaid::Unpaid;
 
 fn after_help(words: &str, success: &str) -> String {
     format!(
@@ -89,8 +89,12 @@ impl Target {
         if self.proposing.propose {
             return propose(&self.client, [Ok(PaymentCall::FollowUp(self.id, step).into())]);
         }
-        let answer =
-            block_on(self.client.treasury_client()?.follow_up(self.id, step))?.map(Reply::from);
+        let client = self.client.treasury_client()?;
+        let mut unpaid = Unpaid::load(&self.client.cluster()?)?;
+        let check = unpaid.check_follow_up(&client, self.id, step);
+        let answer = send_checked(check, client.follow_up(self.id, step))?.map(Reply::from);
+        answer.iter().for_each(|reply| unpaid.note_follow_up(self.id, step, reply));
+        unpaid.save();
         Ok(report_step(self.id, answer, "unchanged", |result| {
             let effect = match step {
                 FollowUp::Return(..) => "returned",

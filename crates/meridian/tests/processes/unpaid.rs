@@ -88,6 +88,42 @@ fn a_lost_decline_is_not_paid_from_another_directory() {
 }
 
 #[test]
+fn a_lost_decline_is_not_paid_after_an_editor_has_saved_the_notes() {
+    let dir = lab_where_account_12_has(0);
+    let id = "0c0ffee0-0000-4000-8000-000000000001";
+    let transfer = format!(
+        "transfer --member 7 --debit 12 --credit 34 --amount 70 --id {id} --cluster lab.json --timeout 60"
+    );
+    let notes = format!("\u{feff}{} {id}\r\n", uuid::Uuid::nil());
+    let utf16 = |order: fn(u16) -> [u8; 2]| Vec::from_iter(notes.encode_utf16().flat_map(order));
+    for saved in [notes.as_bytes().into(), utf16(u16::to_le_bytes), utf16(u16::to_be_bytes)] {
+        fs::write(dir.path().join("unpaid-transfers.txt"), saved).unwrap();
+        dir.refuse(&transfer, "could pay twice");
+    }
+}
+
+#[test]
+fn a_declined_return_that_a_restore_has_lost_is_not_paid_by_the_same_command() {
+    let dir = lab_where_account_12_has(900);
+    let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish();
+    let id = "0c0ffee0-0000-4000-8000-000000000001";
+    let give_back =
+        |amount: u8| run(&format!("return {id} --return-id {id} --amount {amount} --member 8"));
+    let while_blocked = |amount| {
+        run("accounts block 34");
+        assert_eq!(give_back(amount).1["outcome"], "declined");
+        run("accounts unblock 34");
+    };
+    run(&format!("transfer --member 7 --debit 12 --credit 34 --amount 70 --id {id}"));
+    dir.succeed("backup take --to backups --cluster lab.json");
+    while_blocked(30);
+    dir.succeed("lab restore --from backups --dir .");
+    assert_eq!([30, 1].map(|it| give_back(it).0), [Some(2); 2]);
+    while_blocked(1);
+    assert_eq!(give_back(30).1["outcome"], "conflict");
+}
+
+#[test]
 fn a_row_that_was_paid_with_a_reference_is_not_called_unpaid_without_it() {
     let dir = lab_where_account_12_has(900);
     let run = |options: &str, second_amount: u8| {
