@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use fs_err::File;
 use object_store::PutMode;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, AtFlags, Gid, Mode, OFlags, Uid, fadvise, fchmod, fchown, open, statat};
 
 /// An object then takes about a fifth of a second. At 250,000 transfers a second, one is due every 0.7.
 const STEP_LEN: usize = 256 << 10;
@@ -19,7 +19,11 @@ const STEP_GAP: Duration = Duration::from_millis(1);
 pub fn put(folder: &Path, name: &str, bytes: &[u8], mode: PutMode) -> io::Result<bool> {
     // The folder itself is never created: its volume may be absent.
     for (end, _) in name.match_indices('/') {
-        unless_it_exists(fs_err::create_dir(folder.join(&name[..end])))?;
+        let directory = folder.join(&name[..end]);
+        if unless_it_exists(fs_err::create_dir(&directory))?.is_some() {
+            // Some mounts have no owners, and only root can give a directory away.
+            let _ = inherit_access(&directory);
+        }
     }
     let (mut draft, path) = (create_draft(folder, name)?, folder.join(name));
     let named = write_in_steps(&mut draft, bytes).and_then(|()| match mode {
@@ -32,6 +36,17 @@ pub fn put(folder: &Path, name: &str, bytes: &[u8], mode: PutMode) -> io::Result
     }
     let is_new = named?.is_some();
     sync(folder, name).map(|()| is_new)
+}
+
+/// Gives a new directory its parent's mode, group and owner. A restore makes it as the operator, and the nodes
+/// go on writing there.
+fn inherit_access(directory: &Path) -> rustix::io::Result<()> {
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let directory = open(directory, flags, Mode::empty())?;
+    let parent = statat(&directory, "..", AtFlags::empty())?;
+    fchown(&directory, None, Some(Gid::from_raw(parent.st_gid)))?;
+    fchmod(&directory, Mode::from_raw_mode(parent.st_mode))?;
+    fchown(&directory, Some(Uid::from_raw(parent.st_uid)), None)
 }
 
 /// Makes an object durable, with every directory above it. Whoever created one may have been killed before

@@ -116,3 +116,17 @@ fn a_folder_may_be_named_through_a_parent() {
     crate::stores([backend], crate::PATIENT).upload(SERIES.name(0), &segment(0)).unwrap();
     assert!(dir.path().join("store/label").exists());
 }
+
+/// A restore makes the directories as the operator, and the nodes must be able to write in them.
+#[test]
+fn a_new_directory_is_open_to_whoever_can_write_to_the_folder() {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+    let (_dir, Pair { stores, folders: [a, _] }) = two_folders();
+    // Only root can give it away.
+    let _ = chown(&a, Some(4711), Some(4711));
+    fs::set_permissions(&a, fs::Permissions::from_mode(0o770)).unwrap();
+    stores.upload(SERIES.name(1), &vec![0; CONTENT_LEN as usize]).unwrap();
+    let access = |it: &Path| fs::metadata(it).map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let object = a.join(SERIES.name(1).to_string());
+    assert_eq!(access(object.parent().unwrap()), access(&a));
+}
