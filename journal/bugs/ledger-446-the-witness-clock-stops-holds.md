@@ -15,6 +15,7 @@ It forgets that time when any clock contradicts it. If the witness restarts too,
 
 **Test.** `a_wrong_witness_delays_no_site_that_starts_alone`, which was expected to fail, and `wrong_clock_at_the_witness_is_reported_and_stops_no_hold_after_a_restart`.
 `a_leap_second_at_the_witness_does_not_let_a_fast_site_take_the_time_along` and `the_witness_confirms_no_time_that_the_other_site_has_since_contradicted` guard against wrong fixes.
-A random search found that the first version let an answer confirm a clock that had changed since the question. That is `the_witnesss_word_for_a_clock_does_not_outlast_a_change_of_that_clock`.
+A random search found that the first version let an answer confirm a clock that had changed since the question.
+A model acting as a tester met that too, on real processes, where it put the time a day ahead. That is `the_witnesss_word_for_a_clock_does_not_outlast_a_change_of_that_clock`.
 
 **Cost.** Each data node asks the witness 2.5 times a second.

@@ -38,9 +38,13 @@ pub struct Evidence {
     pub recent: ArchiveDigest,
     /// Whether the records below the watermark were left out.
     pub is_partial: bool,
-    /// Always 0. The command of a release that sampled the IDs needs the field, as during an upgrade.
-    #[serde(skip_deserializing)]
+    /// Always 1. The command of a release that sampled the IDs compares it, as during an upgrade.
+    #[serde(skip_deserializing, default = "every_id")]
     pub ids_per_sample: u64,
+}
+
+fn every_id() -> u64 {
+    1
 }
 
 impl Evidence {
@@ -81,7 +85,7 @@ impl Evidence {
             legs,
             recent,
             is_partial: false,
-            ids_per_sample: 0,
+            ids_per_sample: every_id(),
         }
     }
 }

@@ -12,7 +12,9 @@ pub fn prove(sample: VerifyImage, archive: &[u8]) -> Result<Evidence, DamagedRec
     while let Some(range) = proof.wanted() {
         proof.read(&archive[range.start as usize..archive.len().min(range.end as usize)])?;
     }
-    Ok(proof.finish())
+    let evidence = proof.finish();
+    assert_eq!(evidence.ids_per_sample, 1, "an earlier release would call this replica wrong");
+    Ok(evidence)
 }
 
 pub fn encode(records: &[Record]) -> Vec<u8> {
