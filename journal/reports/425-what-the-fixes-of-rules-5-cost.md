@@ -54,3 +54,5 @@ Beside other work, at a load of 400 on 32 cores, these failed once each. None ha
 | `nothing_is_used_up_before_the_switch_and_an_earlier_releases_transfer_is_returned_after_it` | A first block was reported as a replay |
 | `acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is_lost` | The ledger still committed, probably because a learner took a vote between the kills |
 | `an_old_cluster_file_gets_the_verdict_on_the_present_disaster` | Site A was evicted, so site B got the grant |
+
+The first two drills offer 40,000 transfers a second until they end. On one shared core, `long-history` answered 4,000 to 18,000 a second, and had not ended after 170 s. So the likely cause is an overload that never ends, in which their own calls wait.

@@ -156,8 +156,9 @@ fn acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is
     }
     ["kill a3", "wipe a3", "kill all", "start all"].into_iter().for_each(lab);
     until(|| house.entries_of("alice").len() >= 2);
-    let what =
-        Vec::from_iter(house.entries_of("alice").into_iter().map(|mut it| it["what"].take()));
+    let mut entries = house.entries_of("alice");
+    entries.sort_by_key(|it| it["asked_at"].as_str().unwrap().to_owned());
+    let what = Vec::from_iter(entries.into_iter().map(|mut it| it["what"].take()));
     assert_eq!(
         what,
         [5, 6].map(|it| format!("set the rate limits of member 7: transfers unset, reads {it}"))

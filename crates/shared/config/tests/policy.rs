@@ -67,3 +67,18 @@ fn the_later_threshold_for_evicting_a_site_wins_and_an_absurd_one_is_refused() {
         assert!(serde_json::from_value::<Amendment>(json!({ "evict_over_ms": absurd })).is_err());
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it can record the undoing first")]
+    fn a_node_that_missed_a_change_has_its_note_before_that_of_its_undoing() {
+        let drained = amended(&Policy::default(), 1, json!({ "drain": { "a1": true } }));
+        let undone = amended(&drained, 2, json!({ "drain": { "a1": false } }));
+        let directory = tempfile::tempdir().unwrap();
+        PolicyFile::open(directory.path()).unwrap().change(|it| it.merge(undone)).unwrap();
+        let saved = std::fs::read_to_string(directory.path().join("policy")).unwrap();
+        assert_eq!(saved.matches("drain a1").count(), 2, "it can record the undoing first");
+    }
+}
