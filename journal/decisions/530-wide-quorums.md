@@ -34,6 +34,7 @@ Learners and a witness without a vote are now asked in elections, and learners a
 - Our first formula was too strict without the witness, and every election waited for it. The scripts that bound a failover at 25 ms caught that. They pass unchanged.
 - A lone site that had lost its witness and then a machine could not commit the witness's recovery entry, and the witness's poll waited for the dead machine. A witness without a vote now polls only a majority that has not restarted.
 - A learner with late entries refused the vote that a takeover needed, and the candidate lost a turn: `lossy_link_gets_a_site_evicted` paused for 208 ms in seed 2. The candidate now pulls those entries at once.
+- A tester found six more waits than we had listed: see [replication-534](../bugs/replication-534-needless-waits-of-wide-quorums.md). Since then, wide quorums begin only with rules 6.
 - The gate kept the witness from standing in for a lone site's slow third disk. It now passes what a majority has, which used to be committed and so passed before too. The simulator's check of the gate follows that.
 
 ## Cost
@@ -54,4 +55,4 @@ Each of the eight loses a commit in its first seed with `--without wide_quorums`
 
 Some seventy older scripts set up a commit or an election on a bare majority, which no longer happens, or one of the waits above. Their steps are unchanged.
 Most start without wide quorums, and each node gets them as it restarts, as in an upgrade (`BareAtFirst`). The others run without them (`BareMajorities`), and so test only the rules behind them.
-Ten older rules' scripts pass with wide quorums even if that rule is removed, so the test that removes each rule removes both, and first checks that the script passes without the wide quorums alone.
+Eleven older rules' scripts pass with wide quorums even if that rule is removed, so the test that removes each rule removes both, and first checks that the script passes without the wide quorums alone.

@@ -87,7 +87,8 @@ pub(crate) enum Order {
     Send(NodeId, Message),
     Propose(Proposal),
     Health(GroupId, ExecutionHealth),
-    AllowExcuses,
+    /// See [`Replicator::note_rules`].
+    Switched(bool),
     Ask(CallId, Question),
     /// An input that was given to execution, which takes no other until it has been answered.
     Input(Input),

@@ -29,7 +29,8 @@ pub(crate) struct ReplicatorProxy {
     /// The round of the calls that arrive now, and whether any has.
     round: Round,
     has_arrivals: bool,
-    has_allowed_excuses: bool,
+    /// What replication was last told of the rules.
+    is_switched: Option<bool>,
     /// The `made_at` that replication was last told of.
     echoed: Time,
     /// How many bytes of one log replication hands over before it waits to hear that they were taken.
@@ -73,7 +74,7 @@ impl ReplicatorProxy {
             orders: Vec::new(),
             round: Round(1),
             has_arrivals: false,
-            has_allowed_excuses: false,
+            is_switched: None,
             echoed: made_at,
             window_bytes,
         }
@@ -198,9 +199,12 @@ impl ReplicatorProxy {
         self.order(Order::Health(group, health));
     }
 
-    pub fn allow_excuses(&mut self) {
-        if !mem::replace(&mut self.has_allowed_excuses, true) {
-            self.order(Order::AllowExcuses);
+    /// One replica that has passed the switch is enough.
+    pub fn note_rules(&mut self, rules: ledger::Rules) {
+        let is_switched = rules >= ledger::Rules::V6;
+        if Some(is_switched) > self.is_switched {
+            self.is_switched = Some(is_switched);
+            self.order(Order::Switched(is_switched));
         }
     }
 

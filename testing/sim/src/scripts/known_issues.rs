@@ -47,6 +47,8 @@ known_issues![
     reverted_leader_gives_no_early_settlement_time: ProductionRoles => "before its transfer was sent",
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
     two_slow_machines_of_a_site_cause_no_slow_answers: RotatingRoles => "over 0ns",
+    machine_dies_and_then_the_other_site_before_the_rules_are_switched: ProductionRoles & FirstRules => "partitions settle transfers",
+    site_with_a_slow_learner_takes_over_within_200_ms: ProductionRoles => "the takeover waits for the slow disk",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
     site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
@@ -123,6 +125,24 @@ fn two_reverted_machines_are_all_that_two_quorums_share(world: &mut World) {
 /// Each commit needs a second machine of that site, or the witness.
 fn two_slow_machines_of_a_site_cause_no_slow_answers(world: &mut World) {
     super::gray_failures::expect_no_slow_answers_beside_two_slow_machines_of_a_site(world);
+}
+
+/// The witness does not know the rules, and gives a grant only to a site that has a wide quorum.
+fn machine_dies_and_then_the_other_site_before_the_rules_are_switched(world: &mut World) {
+    world.kill(B3);
+    world.wait_about_a_second();
+    world.kill(A);
+    world.expect_service();
+}
+
+/// A learner that is sidelined, but keeps up, is not excused.
+fn site_with_a_slow_learner_takes_over_within_200_ms(world: &mut World) {
+    world.slow_disks(B3, ms(60));
+    world.wait(2000..=2100);
+    let began = world.now;
+    world.kill(A);
+    world.pay_until_settled(B1);
+    check!(world.now - began <= ms(200), "the takeover waits for the slow disk");
 }
 
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had

@@ -28,6 +28,10 @@ scripts![
     machine_dies_and_then_the_other_site,
     learner_and_the_other_site_die_at_once: ProductionRoles,
     witness_dies_and_then_one_machine_in_each_site,
+    witness_that_hears_both_sites_restarts_after_the_holder_has_lost_a_machine,
+    learner_that_was_cut_off_stands_in_for_a_voter_without_the_witness: ProductionRoles,
+    learner_is_cut_from_its_neighbours_and_then_the_other_site_dies: ProductionRoles,
+    majority_is_enough_until_the_rules_are_switched: ProductionRoles & FirstRules,
     learner_that_has_returned_stands_in_for_a_voter_without_the_witness: ProductionRoles,
 ];
 
@@ -216,5 +220,42 @@ fn learner_that_has_returned_stands_in_for_a_voter_without_the_witness(world: &m
     world.reach("the cluster is back to normal", World::is_normal);
     world.wait(50..=60);
     world.kill(B2 | W);
+    world.expect_service();
+}
+
+fn witness_that_hears_both_sites_restarts_after_the_holder_has_lost_a_machine(world: &mut World) {
+    world.cut(B, A | W);
+    world.expect_voters(A);
+    world.wait(300..=320);
+    world.reconnect(B, W);
+    world.kill(W | A3);
+    world.wait_about_a_second();
+    world.start(W);
+    world.expect_service_at(A);
+}
+
+fn learner_that_was_cut_off_stands_in_for_a_voter_without_the_witness(world: &mut World) {
+    if world.origin.1.is_multiple_of(2) {
+        world.kill(W);
+    }
+    world.cut(B3, ALL);
+    for machine in [W, B1] {
+        world.wait_about_a_second();
+        world.kill(machine);
+    }
+    world.repair_links();
+    world.expect_service();
+}
+
+fn learner_is_cut_from_its_neighbours_and_then_the_other_site_dies(world: &mut World) {
+    world.cut(B3, B1 | B2);
+    world.wait_about_a_second();
+    world.kill(A);
+    world.expect_service();
+}
+
+/// Until then the witness may be of an earlier release, and give a grant that only a majority could use.
+fn majority_is_enough_until_the_rules_are_switched(world: &mut World) {
+    world.kill(B2 | B3 | W);
     world.expect_service();
 }

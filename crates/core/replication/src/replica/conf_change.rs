@@ -107,7 +107,7 @@ impl Replica {
         let shrunk = (voters & self.group_config.site(self.site.other())).is_empty();
         let alone = if shrunk { !returned } else { self.may_shrink(cluster, leader) };
 
-        if let Some(step) = self.end_excuses(leader) {
+        if let Some(step) = self.end_excuses(cluster, leader) {
             return Some(step);
         }
         let wanted = self.wanted_voters(cluster, leader, alone);

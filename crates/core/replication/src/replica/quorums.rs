@@ -13,7 +13,6 @@ use super::Replica;
 use super::leader::Leader;
 use crate::cluster_view::ClusterView;
 use crate::log::config::Control;
-use crate::rules::Rule;
 use crate::topology::voters::{NodeSet, Voters};
 use crate::topology::{NodeId, Site};
 
@@ -73,7 +72,7 @@ impl Replica {
         let is_asked = |node| {
             let site = self.group_config.site_of(node);
             site.is_none_or(|site| !(self.group_config.site(site) & voters).is_empty())
-                && cluster.tuning().keeps(Rule::WideQuorums)
+                && cluster.needs_wide_quorums()
         };
         for node in (self.group_config.all() - voters).without(self.me).those(is_asked).iter() {
             self.raft.msgs.push(eraftpb::Message { to: node.0.into(), ..request.clone() });
@@ -99,23 +98,43 @@ impl Replica {
         }
     }
 
-    /// The entry that makes a learner count again once it has caught up.
-    pub(super) fn end_excuses(&self, leader: &Leader) -> Option<Control> {
-        let present = leader.peers.caught_up() - self.leaver();
-        self.change_excuses(|learners, is_excused| is_excused && !present.covers(learners))
+    /// The entry that makes a learner count again once it has caught up. No site can take over while the witness is
+    /// away, so an excuse would then only keep the learner from helping when it returns.
+    pub(super) fn end_excuses(&self, cluster: &ClusterView, leader: &Leader) -> Option<Control> {
+        let present = leader.peers.caught_up() - self.of_no_help(cluster, leader);
+        self.change_excuses(|learners, is_excused| {
+            is_excused && !present.covers(learners) && self.is_witness_up(cluster)
+        })
     }
 
-    /// The entry that excuses a learner which is away or about to move, so that its site can take over without it.
+    fn is_witness_up(&self, cluster: &ClusterView) -> bool {
+        cluster.data_statuses(self.group).any(|(_, it)| it.up.has(self.group_config.witness))
+    }
+
+    /// The replicas that may keep up, and yet could not help their site to take over. One is about to move, or
+    /// reaches this leader and none of its running neighbours.
+    fn of_no_help(&self, cluster: &ClusterView, leader: &Leader) -> NodeSet {
+        let is_apart = |node| {
+            let neighbours = self.group_config.beside(node) & cluster.peers.fresh();
+            let reached =
+                cluster.status(node, self.group).map_or(neighbours, |it| it.up | it.fresh);
+            !neighbours.is_empty() && (neighbours & reached).is_empty()
+        };
+        self.leaver() | leader.peers.caught_up().those(is_apart)
+    }
+
+    /// The entry that excuses a learner which is away or of no help, so that its site can take over without it.
     pub(super) fn excuse(&self, cluster: &ClusterView, leader: &Leader) -> Option<Control> {
         let lately = leader.peers.caught_up_within(cluster.tuning().replace_after, cluster.now());
-        let present = lately - self.leaver();
+        let present = lately - self.of_no_help(cluster, leader);
         let can_commit = |control: &Control| {
             let mut next = self.log_config;
             next.note(0, control);
             cluster.is_quorum(self.group, next.voters, leader.peers.caught_up())
         };
         self.change_excuses(|learners, is_excused| is_excused || !present.covers(learners))
-            .filter(|_| cluster.may_excuse && cluster.tuning().keeps(Rule::WideQuorums))
+            .filter(|_| cluster.is_switched == Some(true) && cluster.needs_wide_quorums())
+            .filter(|_| self.is_witness_up(cluster))
             .filter(can_commit)
     }
 

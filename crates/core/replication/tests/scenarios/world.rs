@@ -288,7 +288,7 @@ impl World {
                 checkpoints,
                 self.now,
             );
-            replicator.allow_excuses();
+            replicator.note_rules(true);
             let machine = self.machine(node);
             machine.applied =
                 disk.checkpoints.iter().map(|(&group, &(_, count))| (group, count)).collect();
