@@ -20,7 +20,7 @@ Both sites serve, everything loses power, and the witness's last sector is half 
 2. The scan takes the manifest and the node's state with the highest number.
 
 ## Tests
-`power_fails_after_a_recovery_and_the_witness_loses_its_last_writes` was expected to fail, and passes unchanged. `a_stray_copy_of_the_first_write_does_not_hide_the_later_ones` covers the scan.
+`power_fails_after_a_recovery_and_the_witness_loses_its_last_writes` was expected to fail, and passes unchanged. `a_stray_copy_of_the_first_write_does_not_hide_the_later_ones` covers the scan. Both cases now resume on real processes.
 
 ## Cost
 One more entry in each log after such a recovery.

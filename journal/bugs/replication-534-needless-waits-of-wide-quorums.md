@@ -11,6 +11,8 @@
 | In a rolling upgrade, the old witness gave the grant to a site that could not use it | Only the data nodes had the new quorums | They use majorities until rules 6. So does a node while it replays earlier entries | `majority_is_enough_until_the_rules_are_switched` |
 | A site whose learner reached neither neighbour could not take over | The learner kept up with the leader, and was not excused | It is | `learner_is_cut_from_its_neighbours_and_then_the_other_site_dies` |
 
+The tester's four reproductions now serve on real processes. The scripts were not run without the fixes.
+
 ## Open
 Both have a script that is expected to fail. No fix was tried.
 
