@@ -1,6 +1,6 @@
 # security-76: Large proposals cause a failover
 
-**Status:** Fixed. **Found by:** [A model's review](../reports/283-review-of-the-audit-log-and-approvals.md).
+**Status:** Fixed, except on a starved machine. **Found by:** [A model's review](../reports/283-review-of-the-audit-log-and-approvals.md).
 
 ## How it showed
 One operator sent a proposal of 2 MB twelve times to each data node of a lab, on a busy machine. Partition 0 had no leader for 499 ms, site B was evicted,
@@ -21,6 +21,9 @@ No partition's term changed, and no site was evicted.
 
 A model acting as a tester saw elections again, at loads of 113 to 191. A gateway parsed every proposal's acts on the node's thread as it arrived, even if it then refused it. It now does so only when the call has its turn
 (`a_proposals_acts_are_not_parsed_before_it_has_its_turn`). On a quiet machine that flood caused no election in three runs, with that change or without. We have not shown that it helps on a starved one.
+
+It does not cure that. At a load of about 340 on 32 cores, three such floods raised the partitions' terms by 0, 12 and 17 in all. Three idle spells of the same length between them raised none.
+We have not found which step holds a node up. Such elections depend on the scheduler, so no test shows them reliably.
 
 ## Test
 `large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry`. Without the fix, its eight calls logged 32 copies in 600 ms.

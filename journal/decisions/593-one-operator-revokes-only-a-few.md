@@ -21,5 +21,8 @@ A revocation is now stamped by the node's clock. With the caller's `at_ms`, a th
 
 A node that has executed nothing, or has no replica, does not know whether the rule is on, and assumes that it is. The commands ask every node.
 
+At first a node that was down did not count. A test then failed on a starved machine: a node that had just been revoked saw its peers as down, and accepted a second revocation.
+Now only a name that is down and was given to a new machine at some time is left out, so that several dead machines can be replaced in a row.
+
 ## Why three members
 A lost machine seldom has more banks' keys, and three banks can be given new ones in an hour. It is a guess.

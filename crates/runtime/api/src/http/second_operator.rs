@@ -92,8 +92,9 @@ fn of_callers(file: &PolicyFile, operator: &Operator, serials: &[Serial]) -> Opt
     serials.iter().filter(counts).map(|it| fits(it).then(|| it.announced_by(&own))).collect()
 }
 
-/// One data node may be shut out at a time. One that is down serves nobody, and the witness could
-/// otherwise prevent its own revocation by a false announcement.
+/// One data node may be shut out at a time. A machine that has been replaced serves nobody, and the witness
+/// could otherwise prevent its own revocation by a false announcement. It is not enough that a node is down,
+/// since it may only seem so to this one.
 fn of_nodes(
     file: &PolicyFile,
     Operator { backend, .. }: &Operator,
@@ -104,7 +105,7 @@ fn of_nodes(
     let has_data = |it: &NodeStatus| it.site != Site::Witness.name();
     let (mut hit, policy) = (backend.linked_certificates(), file.current());
     hit.retain(|(name, linked)| {
-        node(name).is_none_or(|it| it.up && has_data(it))
+        node(name).is_none_or(|it| (it.up || it.machine.since == 0) && has_data(it))
             && serials.iter().any(|it| it.covers(*linked))
             && !policy.is_revoked(*linked)
     });
