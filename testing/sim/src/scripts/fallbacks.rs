@@ -47,7 +47,7 @@ scripts![
     site_copies_checkpoints_while_its_logs_hang_and_then_restarts,
     recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs,
     recovery_keeps_those_commits_after_that_machine_has_started_again,
-    second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up,
+    second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up: BareMajorities,
     recovery_that_has_passed_the_grant_on_ends_with_both_sites_serving,
     holder_is_lost_while_a_stopped_machine_is_being_removed,
     site_falls_behind_again_while_a_stopped_machine_is_being_removed,
