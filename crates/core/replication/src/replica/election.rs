@@ -15,6 +15,7 @@ use raft::eraftpb::{self, MessageType};
 use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::grant::Grant;
+use crate::health::report::Part;
 use crate::liveness::clock::Time;
 use crate::replica_status::{Backlog, ReplicaStatus};
 use crate::topology::NodeId;
@@ -187,7 +188,12 @@ impl Replica {
         };
         // A slow leader hands over by itself, and a campaign would only get in its way. But that takes
         // too long through a slow link.
-        let is_too_far = |node| cluster.is_out_of_play(node) && cluster.is_far(node);
+        let is_too_far = |node| {
+            let is_behind_a_queue = node != self.me
+                && cluster.is_sidelined(node)
+                && cluster.health_of(node)[Part::Network].is_slow;
+            (cluster.is_out_of_play(node) || is_behind_a_queue) && cluster.is_far(node)
+        };
         if able().filter(|&(node, _)| !is_too_far(node)).any(leads) {
             return None;
         }
