@@ -11,13 +11,9 @@ use crate::fake::{ENDLESS, World};
 async fn a_backup_takes_an_answer_of_more_than_64_mib() {
     const LEN: u64 = 65 << 20;
     let world = World::start();
+    world.nodes[0].record_notes();
     let node = Endpoint::new(&world.cluster, &world.cluster.nodes[0], Caller::Operator).unwrap();
-    let mut client = BackupClient::new(node);
-    let bytes = loop {
-        match client.records(ENDLESS, ArchiveOffset(0)..ArchiveOffset(LEN)).await {
-            Err(error) if error.to_string().contains("audit log") => world.nodes[0].record_a_note(),
-            answer => break answer,
-        }
-    };
+    let bytes =
+        BackupClient::new(node).records(ENDLESS, ArchiveOffset(0)..ArchiveOffset(LEN)).await;
     assert_eq!(bytes.unwrap().len() as u64, LEN);
 }

@@ -150,9 +150,14 @@ struct Desk {
 }
 
 impl FakeNode {
-    /// Acts as if the audit log had recorded the oldest note, which must exist.
-    pub fn record_a_note(&self) {
-        self.state.policy.forget_notes(1);
+    /// From now on, acts as if the audit log recorded each note at once.
+    pub fn record_notes(&self) {
+        let policy = self.state.policy.clone();
+        tokio::spawn(async move {
+            loop {
+                policy.forget_notes(policy.unrecorded(usize::MAX).await.len());
+            }
+        });
     }
 
     fn start(

@@ -112,6 +112,7 @@ impl Record {
         let worlds = [World::start(), World::start()];
         for world in &worlds {
             world.nodes[0].behave(Behaviour::Refuse(RetryReason::Draining));
+            world.nodes[0].record_notes();
         }
         worlds[1].nodes[0].lose_touch();
         let mut callers = Vec::new();
