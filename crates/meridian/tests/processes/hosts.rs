@@ -61,10 +61,14 @@ fn connections_cannot_take_the_open_files_that_a_node_needs() {
     let cluster = dir.cluster();
     let follow_feed = |_| {
         let (request, accept) = ("GET /v1/members/1/feed", "accept: text/event-stream\r\n");
-        let mut stream = https_stream(&cluster, member(1), "a1", request, accept, "").unwrap();
-        let mut status = [0; 12];
-        io::Read::read_exact(&mut stream, &mut status).unwrap();
-        (&status != b"HTTP/1.1 429").then_some(stream)
+        let (mut stream, mut status) = (None, [0; 12]);
+        // A node that cannot serve just now closes the connection, which then does not count.
+        until(|| {
+            let opened = https_stream(&cluster, member(1), "a1", request, accept, "").unwrap();
+            io::Read::read_exact(stream.insert(opened), &mut status).unwrap();
+            &status != b"HTTP/1.1 503"
+        });
+        stream.filter(|_| &status != b"HTTP/1.1 429")
     };
     let open: Vec<_> = (0..300).map_while(follow_feed).collect();
     assert_eq!(open.len(), 256, "one caller gets half of the 512 connections");
