@@ -195,6 +195,13 @@ These ten decisions explain the system, and are best read in this order.
 - [356 The gateway tells the ledger which votes are revoked](decisions/356-revoked-votes.md)
 - [415 A machine's arrival ends one generation, however many hosts make it](decisions/415-a-machines-arrival-marks-its-range.md)
 - [416 A node announces a revocation of nodes before it makes it](decisions/416-revocations-of-nodes-are-announced.md)
+- [530 Every commit and every election needs a wide quorum](decisions/530-wide-quorums.md)
+- [550 The leader that chooses an entry's time also judges the doubt](decisions/550-the-leader-judges-the-doubt.md)
+- [552 `verify` compares every ID, with a filter and further readings](decisions/552-verify-compares-every-id.md)
+- [570 An unanswered request in doubt yields to what others may have been told](decisions/570-an-unanswered-request-yields.md)
+- [591 A rate limit lets every batch end](decisions/591-a-rate-limit-lets-every-batch-end.md)
+- [593 One operator revokes only a few keys](decisions/593-one-operator-revokes-only-a-few.md)
+- [614 The failure timeout follows the stalls that most nodes share](decisions/614-the-failure-timeout-follows-shared-stalls.md)
 
 ### Operating a cluster
 
@@ -289,6 +296,7 @@ These ten decisions explain the system, and are best read in this order.
 - [311 Separate machines](reports/311-separate-machines.md)
 - [319 Speed and drills at full size, run by run](reports/319-speed-and-drills-at-full-size.md)
 - [425 What the fixes of rules 5 cost, and a trace of memory](reports/425-what-the-fixes-of-rules-5-cost.md)
+- [632 What the fixes of rules 6 cost, a heap profile, and a check of the promises](reports/632-rules-6-costs-memory-and-promises.md)
 
 ### Independent audits
 
@@ -368,8 +376,6 @@ These patches are not part of the product.
 - [Three of the four data voters](experiments/three-of-four-voters/README.md)
 - [Withholding the requests that their senders say were declined](experiments/withholding/README.md)
 - [Refusing an unknown owner in the API](experiments/unknown-owners/refuse-in-the-api.patch)
-- [Waiting for the audit entry before a copy](experiments/audit-before-copy/wait-for-the-note.patch)
-- [Changing a backup's files relative to their directory](experiments/backup-openat/relative-to-the-directory.patch)
 
 ## Bugs
 
@@ -443,7 +449,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-153](bugs/clients-153-a-fundings-id-passed-for-unused.md) | A funding's ID passed for unused | Fixed |
 | [clients-154](bugs/clients-154-a-logged-change-was-said-not-to-have-started.md) | A logged opening or change could be refused with a reason that means "not started" | Fixed |
 | [clients-155](bugs/clients-155-a-csv-cell-was-checked-without-its-quoting.md) | The CSV reader paid half an amount, changed references, and let a header swallow rows | Fixed |
-| [clients-156](bugs/clients-156-the-same-file-pays-a-lost-decline.md) | After a restore, `meridian batch` paid a row that it had reported as never to be paid | Fixed |
+| [clients-156](bugs/clients-156-the-same-file-pays-a-lost-decline.md) | After a restore, `meridian batch` paid a row that it had reported as never to be paid | Partly fixed |
 | [clients-157](bugs/clients-157-a-members-unblock-ignored-its-id.md) | A member's `accounts unblock --id` ignored the ID, and a repeat lifted a newer block | Fixed |
 | [clients-158](bugs/clients-158-ordinary-json-was-refused.md) | A byte-order mark, or a member in quotes, was refused without its cause | Fixed |
 | [clients-159](bugs/clients-159-a-follower-never-learned-of-new-machines.md) | A Rust follower never learned of new machines, and so could not fail over | Fixed |
@@ -464,6 +470,9 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-511](bugs/clients-511-a-paid-hold-was-called-unpaid.md) | After a restore, `batch` called a row unpaid that it had reported as paid | Fixed |
 | [clients-512](bugs/clients-512-an-amount-with-two-commas.md) | `batch` paid 2 to account 500 for a row that meant 2,500,000 to account 34 | Fixed |
 | [clients-590](bugs/clients-590-an-unknown-grpc-method-got-no-answer.md) | An unknown gRPC method got no answer while its request was open | Fixed |
+| [clients-594](bugs/clients-594-a-resent-batch-ran-past-its-stop.md) | A resent ordered batch ran past its stop | Fixed |
+| [clients-595](bugs/clients-595-edited-notes-were-ignored.md) | A lost decline was paid once an editor had saved the notes | Fixed |
+| [clients-596](bugs/clients-596-a-lost-declined-return-was-paid.md) | After a restore, `meridian return` paid a return that it had reported as declined | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -560,7 +569,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-79](bugs/liveness-79-a-hand-over-on-slow-disks-evicted-a-site.md) | A hand-over on slow disks evicted a site | Fixed |
 | [liveness-80](bugs/liveness-80-idle-disks-passed-for-healthy.md) | Idle disks passed for healthy ones | Fixed |
 | [liveness-81](bugs/liveness-81-rare-heartbeats-passed-for-a-slow-link.md) | Rare heartbeats passed for a slow link | Fixed |
-| [liveness-82](bugs/liveness-82-a-site-keeps-one-fallback-too-many.md) | A site that falls behind can keep one fallback too many | Fixed |
+| [liveness-82](bugs/liveness-82-a-site-keeps-one-fallback-too-many.md) | A site that falls behind can keep one fallback too many | Partly fixed |
 | [liveness-83](bugs/liveness-83-two-candidates-waited-for-each-other.md) | Two candidates waited for each other | Fixed |
 | [liveness-84](bugs/liveness-84-the-first-site-to-meet-a-stall-was-evicted.md) | The first site to meet a shared stall was evicted | Fixed |
 | [liveness-85](bugs/liveness-85-three-random-runs-fail.md) | Three random runs fail | Fixed |
@@ -585,6 +594,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-611](bugs/liveness-611-site-b-won-a-cut.md) | Site B won a cut that should have gone to site A | Fixed |
 | [liveness-612](bugs/liveness-612-two-cuts-paused-a-large-lone-site.md) | Two cuts inside a large lone site paused the ledger for 1.2 s | Fixed |
 | [liveness-613](bugs/liveness-613-a-stuttering-leader-hands-over-late.md) | A slow or stuttering leader can keep its roles for over 500 ms | Open |
+| [liveness-616](bugs/liveness-616-a-handover-through-a-queue-took-too-long.md) | A handover through a queue took too long | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -695,8 +705,11 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-521](bugs/operations-521-a-restored-lab-lost-its-ports.md) | A lab lost its ports during a restore | Partly fixed |
 | [operations-525](bugs/operations-525-tests-assumed-who-wins-a-cut.md) | Tests of recovery assumed that site A wins a cut | Fixed |
 | [operations-554](bugs/operations-554-the-drill-of-expiries-needed-a-quiet-machine.md) | `drill mass-expiry` could not run on a starved machine | Fixed |
+| [operations-573](bugs/operations-573-an-earlier-loss-struck-again.md) | After two recoveries, the first loss took effect again in mid service | Fixed |
+| [operations-574](bugs/operations-574-a-restore-kept-the-nodes-out-of-a-folder.md) | A restore made directories in a folder store that the nodes could not write to | Fixed |
+| [operations-576](bugs/operations-576-a-refusal-named-the-wrong-partition.md) | A refused recovery named the wrong partition as behind | Fixed |
 | [operations-615](bugs/operations-615-a-hanging-witness-raised-no-alert.md) | A witness whose writes took ten seconds raised no alert | Fixed |
-| [operations-630](bugs/operations-630-three-false-alerts.md) | Alerts about verdicts and failovers were silenced, or fired without cause | Fixed |
+| [operations-630](bugs/operations-630-false-alerts.md) | Alerts about verdicts and failovers were silenced, or fired without cause | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -715,6 +728,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-486](bugs/promises-486-tests-had-become-weaker.md) | Tests and promises had become weaker after failing runs | Fixed |
 | [promises-522](bugs/promises-522-a-doubtful-opening-takes-anothers-number.md) | An opening in doubt takes another member's number | Fixed |
 | [promises-555](bugs/promises-555-a-test-of-approvals-needed-prompt-answers.md) | A test of approvals needed prompt answers | Fixed |
+| [promises-556](bugs/promises-556-a-hold-keeps-an-empty-account-open.md) | Another member's hold keeps an empty account from being closed | Open |
 | [promises-631](bugs/promises-631-promises-had-gained-excuses.md) | Five promises had gained excuses | Partly fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
@@ -769,6 +783,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-531](bugs/replication-531-what-a-copy-can-still-do.md) | Two reverted machines can lose a transfer, and a reverted leader gives early times | Open |
 | [replication-532](bugs/replication-532-two-slow-machines-of-a-site-need-the-witness.md) | With two slow machines in one site, some answers take 20 ms | Open |
 | [replication-533](bugs/replication-533-rules-that-no-test-needed.md) | Some safety rules had no test that needed them alone | Partly fixed |
+| [replication-534](bugs/replication-534-needless-waits-of-wide-quorums.md) | Wide quorums brought six needless waits | Partly fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -841,23 +856,25 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-285](bugs/security-285-a-silent-grpc-call-over-http1.md) | A gRPC call over HTTP/1.1 could wait for its body for ever | Fixed |
 | [security-286](bugs/security-286-a-long-list-of-limits-stops-the-ledger.md) | A long list of rate limits stopped the ledger, and kept its author from being revoked | Fixed |
 | [security-400](bugs/security-400-a-restore-takes-an-older-backup.md) | A restore took an older backup, because the newest had been deleted | Fixed |
-| [security-401](bugs/security-401-a-copy-stays-out-of-the-audit-log.md) | An operator could copy the ledger, and keep that out of the audit log | Fixed |
+| [security-401](bugs/security-401-a-copy-stays-out-of-the-audit-log.md) | An operator could copy the ledger, and keep that out of the audit log | Partly fixed |
 | [security-402](bugs/security-402-earlier-rules-end-the-two-person-rule.md) | A restore that took the rules back turned the two-person rule off | Fixed |
 | [security-420](bugs/security-420-unwritten-statements-counted-as-saved.md) | The witness counted its statements as saved although the write had failed | Fixed |
 | [security-461](bugs/security-461-four-members-fill-the-memory-pool.md) | Four members could make a node refuse every other for lack of memory | Fixed |
 | [security-462](bugs/security-462-all-nodes-expire-at-once.md) | Every node's certificate expired in the same second | Fixed |
 | [security-463](bugs/security-463-keys-of-an-abandoned-restore.md) | A revocation by name misses the certificates of an abandoned successor | Partly fixed |
-| [security-464](bugs/security-464-one-operator-revokes-the-others.md) | One operator with the role `cluster` can revoke all the others, or stop the ledger | Open |
+| [security-464](bugs/security-464-one-operator-revokes-the-others.md) | One operator with the role `cluster` can revoke all the others, or stop the ledger | Partly fixed |
 | [security-465](bugs/security-465-clients-check-no-revocations.md) | A client believes a node whose key has been revoked | Open |
 | [security-466](bugs/security-466-a-member-uses-up-anothers-id.md) | A member can use up another's transfer ID, if it can guess it | Open |
 | [security-467](bugs/security-467-stopped-nodes-vouch-for-a-revoked-key.md) | Nodes that have all missed a revocation vouch for the key to each other | Open |
 | [security-468](bugs/security-468-advisories-are-not-checked.md) | `cargo deny check advisories` has never given a result | Open |
-| [security-469](bugs/security-469-the-audit-log-can-miss-a-change-of-machines.md) | The audit log can miss who changed a machine or began a verification | Fixed |
+| [security-469](bugs/security-469-the-audit-log-can-miss-a-change-of-machines.md) | The audit log can miss who changed a machine or began a verification | Partly fixed |
 | [security-470](bugs/security-470-an-approval-from-before-the-upgrade.md) | An approval from before the upgrade did not bind the account's owner | Fixed |
 | [security-510](bugs/security-510-an-interrupted-addition-leaves-a-key-beyond-revocation.md) | After an interrupted `machines add`, another host's revocation missed the machine's key | Fixed |
-| [security-513](bugs/security-513-a-recovery-admits-an-abandoned-restores-keys.md) | A recovery makes the nodes' keys of an abandoned restore valid again | Fixed |
+| [security-513](bugs/security-513-a-recovery-admits-an-abandoned-restores-keys.md) | A recovery makes the nodes' keys of an abandoned restore valid again | Partly fixed |
 | [security-514](bugs/security-514-a-replacement-ends-the-early-expiry.md) | Once site B's last node has been replaced, the other certificates expire together, and first | Fixed |
 | [security-524](bugs/security-524-a-recovery-forgets-the-last-backup.md) | After a recovery, a host forgets its last backup | Fixed |
+| [security-575](bugs/security-575-two-changes-of-a-setting-in-the-wrong-order.md) | The audit log can have two changes of one setting in the wrong order | Open |
+| [security-592](bugs/security-592-a-loop-of-amendments-stopped-payments.md) | A loop of small changes to the policy stopped every member's payments | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -927,6 +944,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-245](bugs/storage-245-disks-that-filled-in-turn-ended-their-nodes.md) | Disks that filled one after another ended their nodes one by one | Fixed |
 | [storage-280](bugs/storage-280-two-s3-tests-share-a-port.md) | Two tests of S3 sometimes shared a server | Fixed |
 | [storage-422](bugs/storage-422-a-destroyed-site-could-not-be-rebuilt.md) | With object storage, a destroyed site could not be rebuilt | Fixed |
+| [storage-557](bugs/storage-557-an-earlier-verify-blamed-upgraded-nodes.md) | During an upgrade, the earlier `verify` called upgraded nodes wrong | Fixed |
 | [storage-571](bugs/storage-571-a-move-waited-for-a-verification.md) | A replica's move waited for a running verification | Fixed |
 | [storage-572](bugs/storage-572-a-restarted-idle-site-kept-old-segments.md) | A restarted site deleted no old segments while it was idle | Fixed |
 

@@ -1,6 +1,6 @@
 # operations-67: Two runs of `recover` with different witnesses each convert some directories
 
-**Status:** Fixed for runs of which either reaches a machine of the other: see [143](../decisions/143-fence-the-machines-that-are-given-up.md). The rest needs a false `--stopped`, and is outside the fault model. Its test is `two_runs_that_reach_no_machine_in_common_cannot_learn_of_each_other`.
+**Status:** Fixed for runs of which either reaches a machine of the other: see [143](../decisions/143-fence-the-machines-that-are-given-up.md). The rest needs a false `--stopped`, and is fault B. Its test is `two_runs_that_reach_no_machine_in_common_cannot_learn_of_each_other`.
 
 **Found by:** A testing model of the fix for [operations-65](operations-65-two-recoveries-each-convert-some-directories.md), on real processes.
 

@@ -1,4 +1,4 @@
-# 591: A rate limit lets every batch end
+# 591 A rate limit lets every batch end
 
 ## Problem
 Under a limit below 1,000 a second, a batch that was resent whole spent the limit on its replays, and never ended ([clients-36](../bugs/clients-36-an-ordered-batch-passes-a-row-in-doubt.md)).

@@ -1,4 +1,4 @@
-# 593: One operator revokes only a few keys
+# 593 One operator revokes only a few keys
 
 ## Problem
 One stolen key could revoke every other ([security-464](../bugs/security-464-one-operator-revokes-the-others.md)). Yet one honest operator must be able to revoke a stolen key at once, whatever its thief sends.
