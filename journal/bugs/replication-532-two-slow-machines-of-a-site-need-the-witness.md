@@ -10,4 +10,4 @@ Both machines are sidelined. A commit used to need only the site's third. It now
 A commit on one machine of a site, without the witness, is just what a reverted machine can lose. The time could be won back only elsewhere, as in the pacing of epochs. That was not tried.
 
 ## Tests
-That script keeps its other checks, and all of them for slow machines in different sites. Its limit on slow answers for one site has moved to `two_slow_machines_of_a_site_cause_no_slow_answers`, which is expected to fail.
+That script keeps its other checks, and all of them for slow machines in different sites. For one site it allows one slow tenth of a second in ten, the most that 36 runs showed. The old limit of none has moved to `two_slow_machines_of_a_site_cause_no_slow_answers`, which is expected to fail.

@@ -148,12 +148,11 @@ fn leader_that_keeps_crashing_does_not_lead_again(world: &mut World) {
 fn two_slow_machines_are_sidelined_and_no_site_is_evicted(world: &mut World) {
     let (slow, longest) =
         world.rng.pick(&[(A1 | A2, 45), (B1 | B2, 45), (A1 | B1, 300), (A2 | B3, 300)]);
-    // Within one site they make commits wait for the witness, and a known issue has the limit on slow answers.
+    // Within one site they make commits wait for the witness, so a few answers are slow. That is a known issue.
     let is_in_one_site = (slow & A).is_empty() || (slow & B).is_empty();
+    let limit = if is_in_one_site { ms(100) } else { Duration::ZERO };
     slow_two_machines(world, slow, longest);
-    world
-        .watch(ms(1000))
-        .expect_at_most(if is_in_one_site { Duration::MAX } else { Duration::ZERO }, TARGET);
+    world.watch(ms(1000)).expect_at_most(limit, TARGET);
     check!(world.sidelined() == slow, "{} are sidelined", world.sidelined());
     check!(world.grant(W).number == 0, "a site was evicted, although two nodes would have done");
 }
