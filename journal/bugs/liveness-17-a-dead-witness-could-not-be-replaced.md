@@ -1,6 +1,7 @@
 # liveness-17: A leader that waited for a dead witness did not let it be replaced
 
-**Status:** Fixed.
+**Status:** Open again since [wide quorums](../decisions/530-wide-quorums.md). Two machines without the witness elect nobody, so nobody can log the replacement. No fix was tried.
+The way out is an empty witness under the old name and key, or `meridian recover`. The fix below still holds if all three machines of the site run.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -16,6 +17,7 @@ A change of the topology no longer waits for that. It answers no member's reques
 
 ## Tests
 `a_leader_that_waits_for_a_dead_witness_lets_it_be_replaced` failed without the fix with "the witness is not replaced". With it, the command succeeded in the same run on real processes.
+That test now changes the leader without a death. Its old steps are in `a_lone_site_that_has_lost_its_leader_lets_a_dead_witness_be_replaced`, which is expected to fail.
 
 ## Cost
 None that we know of. Speed was not measured.

@@ -214,7 +214,7 @@ fn holder_reaches_only_one_machine_of_the_other_site(world: &mut World) {
     world.expect_reason(A1, "every machine of site b");
 }
 
-fn new_leader_hears_of_the_witness_only_through_the_other_site(world: &mut World) {
+pub fn new_leader_hears_of_the_witness_only_through_the_other_site(world: &mut World) {
     world.evict(Site::B);
     world.expect_voters(A);
     world.cut(A, W);

@@ -49,6 +49,9 @@ known_issues![
     two_slow_machines_of_a_site_cause_no_slow_answers: RotatingRoles => "over 0ns",
     machine_dies_and_then_the_other_site_before_the_rules_are_switched: ProductionRoles & FirstRules => "partitions settle transfers",
     site_with_a_slow_learner_takes_over_within_200_ms: ProductionRoles => "the takeover waits for the slow disk",
+    lone_site_that_is_cut_from_the_witness_loses_its_leader => "partitions settle transfers and",
+    lone_site_gets_a_machine_back_while_the_witness_is_down: ProductionRoles => "partitions settle transfers and",
+    site_dies_just_after_a_learner_of_the_other_has_got_a_vote: ProductionRoles => "partitions settle transfers and",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
     site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
@@ -180,5 +183,22 @@ fn wiped_node_copies_the_old_history_before_it_votes(world: &mut World) {
     crate::failure::check!(
         !world.disk(A1).lacks_history(),
         "a1 has caught up without the old history"
+    );
+}
+
+/// Two machines of a lone site are a wide quorum only with the witness.
+fn lone_site_that_is_cut_from_the_witness_loses_its_leader(world: &mut World) {
+    super::degraded::new_leader_hears_of_the_witness_only_through_the_other_site(world);
+}
+
+/// a1 cannot finish restart recovery without the witness, and the other two are no wide quorum.
+fn lone_site_gets_a_machine_back_while_the_witness_is_down(world: &mut World) {
+    super::second_site::lone_site_keeps_its_leader_while_the_witness_is_down(world);
+}
+
+/// The dead machine has become a learner, and is not yet excused.
+fn site_dies_just_after_a_learner_of_the_other_has_got_a_vote(world: &mut World) {
+    super::second_site::witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters(
+        world,
     );
 }

@@ -143,7 +143,7 @@ fn site_a_wins_a_cut_although_it_is_busier(world: &mut World) {
 }
 
 /// A new leader could log nothing until the witness had stored its term.
-fn lone_site_keeps_its_leader_while_the_witness_is_down(world: &mut World) {
+pub fn lone_site_keeps_its_leader_while_the_witness_is_down(world: &mut World) {
     world.evict(Site::B);
     world.expect_voters(A);
     world.kill(A1);
@@ -180,7 +180,7 @@ fn handover_on_slow_disks_takes_one_election(world: &mut World) {
 
 /// Only b1 knows that b3 has taken over the vote of b2, which is dead. The witness hears only b3, so it gives
 /// no grant. b3 must pull that change, although it could not yet commit under b1's voters either.
-fn witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters(world: &mut World) {
+pub fn witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters(world: &mut World) {
     world.quiesce();
     world.kill(B2);
     world.reach("b3 has the entry that ends the change", |world| {

@@ -52,14 +52,16 @@ fn a_leader_that_waits_for_a_dead_witness_lets_it_be_replaced() {
     world.run(100 * MS);
     world.proposing = true;
     world.run(SECOND);
-    let overview = world.node(2).overview();
-    let awaited = overview.waiting_for;
+    let awaited = world.node(2).overview().waiting_for;
     assert!(awaited[0].contains("to store the change of leader"), "{awaited:?}");
+    replace_the_witness_of_site_a(&mut world);
+}
 
+fn replace_the_witness_of_site_a(world: &mut World) {
     let address = Address { api: "witness:1".into(), peer: "witness:2".into() };
     let stopped = ["b1", "b2", "b3"].map(String::from).into();
     let change = Change::Replace { name: "witness".into(), since: 0, address, stopped };
-    let leader = overview.groups[0].leader.unwrap().0;
+    let leader = world.node(2).overview().groups[0].leader.expect("site A has no leader").0;
     world.node(leader).change_machines(&change).unwrap();
     world.run(100 * MS);
     assert!(change.is_made(world.node(leader).topology()), "the witness is not replaced");
@@ -68,4 +70,25 @@ fn a_leader_that_waits_for_a_dead_witness_lets_it_be_replaced() {
     world.start_replacement(WITNESS[0], leader);
     world.run(SECOND);
     assert!(world.serves());
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Two machines without the witness are no wide quorum, so they elect nobody who could log the change.
+    #[test]
+    #[should_panic(expected = "site A has no leader")]
+    fn a_lone_site_that_has_lost_its_leader_lets_a_dead_witness_be_replaced() {
+        let mut world = World::founded_as_in_production();
+        world.kill(SITE_B);
+        world.run(2 * SECOND);
+        world.kill(WITNESS);
+        world.kill(&[1]);
+        world.run(SECOND);
+        let overview = world.node(2).overview();
+        let awaited = overview.waiting_for;
+        assert!(overview.groups[0].leader.is_some_and(|it| it.0 != 1), "site A has no leader");
+        assert!(awaited[0].contains("to store the change of leader"), "{awaited:?}");
+        replace_the_witness_of_site_a(&mut world);
+    }
 }
