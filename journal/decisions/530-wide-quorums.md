@@ -48,11 +48,19 @@ Learners and a witness without a vote are now asked in elections, and learners a
 | The witness is down, and two machines of one site | The witness is back if it was only cut off. Otherwise every voter must be |
 | A site serves alone with the other in contact, and lacks both the witness and one machine | The witness is back |
 | A lone site has lost a machine and the witness's machine. It cannot log a replacement of the witness | An empty witness starts under the old name and key, or `meridian recover` |
+| A site serves alone, lacks a machine, and is cut from the witness, although the other site reaches both | The faults end |
+| A site serves alone and lacks a machine. The witness dies, and the machine then restarts, which does not help | The witness is back |
+| A voter dies, its site's learner gets its vote, and the other site dies before the dead machine is excused | The faults end |
+| A cut between the sites leaves a learner of the witness's side on the other side. Neither side serves | The cut ends |
+| A reverted leader leaves two uncommitted branches, each on three replicas | [An operator chooses one](../../docs/runbook.md#a-log-has-two-branches) |
+
+The last five are from [liveness-650](../bugs/liveness-650-waits-that-bare-scripts-hid.md). Smaller ways out of them were not tried.
 
 ## Tests
 `testing/sim/src/scripts/wide_quorums.rs` has the five scripts that were expected to fail. They required that three voters settle a transfer, and now only try. Three more cover a learner's copy, a lone site and random cuts.
 Each of the eight loses a commit in its first seed with `--without wide_quorums`. No real virtual machine was reverted.
 
 Some seventy older scripts set up a commit or an election on a bare majority, which no longer happens, or one of the waits above. Their steps are unchanged.
-Most start without wide quorums, and each node gets them as it restarts, as in an upgrade (`BareAtFirst`). The others run without them (`BareMajorities`), and so test only the rules behind them.
-Eleven older rules' scripts pass with wide quorums even if that rule is removed, so the test that removes each rule removes both, and first checks that the script passes without the wide quorums alone.
+Of the 76, 33 start without wide quorums, and each node gets them as it restarts, as in an upgrade (`BareAtFirst`). The others run without them (`BareMajorities`), and so test only the rules behind them.
+All also run with wide quorums in one seed: see [liveness-650](../bugs/liveness-650-waits-that-bare-scripts-hid.md).
+Eleven older rules' scripts pass with wide quorums even if that rule is removed, so the test that removes each rule removes both. For every rule, it checks that the seed which showed the harm passes with the rule.

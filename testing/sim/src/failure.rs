@@ -9,6 +9,9 @@ use serde::Serialize;
 pub struct Failure {
     pub kind: Kind,
     pub message: String,
+    /// Whether a script's own expectation failed, and not a check that every run has.
+    #[serde(skip)]
+    pub(crate) is_of_script: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -27,15 +30,17 @@ pub enum Kind {
 }
 
 impl Failure {
+    #[track_caller]
     pub(crate) fn raise(kind: Kind, message: String) -> ! {
-        panic::resume_unwind(Box::new(Self { kind, message }))
+        let is_of_script = panic::Location::caller().file().contains("src/scripts/");
+        panic::resume_unwind(Box::new(Self { kind, message, is_of_script }))
     }
 
     pub(crate) fn from_unwind(payload: Box<dyn Any + Send>) -> Self {
         payload.downcast().map(|failure| *failure).unwrap_or_else(|payload| {
             let text = payload.downcast_ref::<String>().map(String::as_str);
             let text = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or("no message");
-            Self { kind: Kind::Panic, message: text.to_owned() }
+            Self { kind: Kind::Panic, message: text.to_owned(), is_of_script: false }
         })
     }
 }

@@ -62,6 +62,11 @@ struct Args {
     /// Remove the wide quorums as well, so that any majority of the voters commits and elects
     #[arg(long)]
     bare_majorities: bool,
+    // This replays a failure of `scripts_for_bare_majorities_are_safe_with_wide_quorums`. It is off because it excuses
+    // a script's waits. There is no gain to measure. See journal/decisions/530-wide-quorums.md.
+    /// Keep the wide quorums even if the script asks for bare majorities, and follow it as far as it gets
+    #[arg(long, requires_all = ["script", "seed"], conflicts_with = "bare_majorities")]
+    wide_quorums: bool,
     /// Give each site this many machines; most scripts need three [default: three to six, drawn
     /// from the seed]
     #[arg(long, value_name = "N")]
@@ -142,6 +147,7 @@ fn run(args: &Args) -> Report {
         production_roles: args.production_roles,
         payments: args.payments,
         bare_majorities: args.bare_majorities,
+        wide_quorums: args.wide_quorums,
         ..Plan::default()
     };
     let plans = match args.script.as_deref() {

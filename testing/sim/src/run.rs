@@ -26,6 +26,9 @@ pub struct Plan {
     pub removed: Option<Rule>,
     /// Whether to switch the wide quorums off as well, which can hide the absence of another rule.
     pub bare_majorities: bool,
+    /// Whether a script that asks for bare majorities gets wide quorums all the same. If it then waits or misses its
+    /// situation, the run goes on to the final checks.
+    pub wide_quorums: bool,
     /// How many machines each site has, for clusters larger than the seed would draw.
     pub machines: Option<u32>,
     /// Whether the roles are placed as in production. Otherwise they rotate from partition to
@@ -59,12 +62,13 @@ impl Plan {
             setup.tuning.dedup_window = ledger::Partition::DEDUP_WINDOW;
         }
         setup.tuning.replication.removed = self.removed;
-        setup.tuning.replication.bare_majorities =
-            self.bare_majorities || self.script.is_some_and(Script::needs_bare_majorities);
+        setup.tuning.replication.bare_majorities = self.bare_majorities
+            || !self.wide_quorums && self.script.is_some_and(Script::needs_bare_majorities);
         let mut world = World::new(setup, seed, &mut trace);
         say!(world, Events, "{:?}", world.setup);
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
             match self.script {
+                Some(script) if self.wide_quorums => script.play_as_far_as_possible(&mut world),
                 Some(script) => script.play(&mut world),
                 None => {
                     if world.rng.percent(50) {
@@ -91,8 +95,15 @@ impl Plan {
             world.end();
         }));
         let simulated = world.now;
-        let breach = world.first_breach().map(|message| Failure { kind: Kind::Breach, message });
+        let breach = world.first_breach().map(|message| Failure {
+            kind: Kind::Breach,
+            message,
+            is_of_script: false,
+        });
         let failure = match result.err().map(Failure::from_unwind) {
+            Some(failure) if self.wide_quorums && failure.kind == Kind::Stuck => {
+                breach.or(Some(failure))
+            }
             Some(failure) if failure.kind != Kind::SetupFailed => Some(failure),
             failure => breach.or(failure),
         };
@@ -107,8 +118,9 @@ impl Plan {
         let roles = if self.production_roles { " --production-roles" } else { "" };
         let payments = if self.payments { " --payments" } else { "" };
         let bare = if self.bare_majorities { " --bare-majorities" } else { "" };
+        let wide = if self.wide_quorums { " --wide-quorums" } else { "" };
         format!(
-            "meridian-sim --seed {seed}{}{bare}{roles}{payments}",
+            "meridian-sim --seed {seed}{}{bare}{wide}{roles}{payments}",
             script.chain(removed).chain(machines).collect::<String>()
         )
     }

@@ -120,6 +120,11 @@ impl World<'_> {
                 return;
             }
         }
+        if self.unsettled != super::Unsettled::Fails {
+            self.unsettled = super::Unsettled::HasGoneOn;
+            say!(self, Events, "no transfer settles at {gateway}, and the script goes on");
+            return;
+        }
         self.describe();
         fail!(Stuck, "no transfer settles at {gateway}");
     }
