@@ -44,9 +44,10 @@ fn inherit_access(directory: &Path) -> rustix::io::Result<()> {
     let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let directory = open(directory, flags, Mode::empty())?;
     let parent = statat(&directory, "..", AtFlags::empty())?;
-    fchown(&directory, None, Some(Gid::from_raw(parent.st_gid)))?;
-    fchmod(&directory, Mode::from_raw_mode(parent.st_mode))?;
-    fchown(&directory, Some(Uid::from_raw(parent.st_uid)), None)
+    let _ = fchown(&directory, None, Some(Gid::from_raw(parent.st_gid)));
+    // Only root can give it away. Otherwise the parent's owner must still be able to read the objects.
+    let is_owners = fchown(&directory, Some(Uid::from_raw(parent.st_uid)), None).is_ok();
+    fchmod(&directory, Mode::from_raw_mode(parent.st_mode | if is_owners { 0 } else { 0o755 }))
 }
 
 /// Makes an object durable, with every directory above it. Whoever created one may have been killed before

@@ -206,7 +206,9 @@ impl Cluster {
         } else {
             Vec::new()
         };
-        let days = days.or_else(|| self.days_to_expire_first(to, EXPIRY_NOTICE));
+        // This node's warning begins before the others', and the rotation that it asks for must renew it.
+        let due = EXPIRY_NOTICE + Duration::from_hours(24 * u64::from(EXPIRY_LEAD_DAYS + 1));
+        let days = days.or_else(|| self.days_to_expire_first(to, due));
         let (serial, Issued { cert, key }) = authority.issue(to, hosts, days)?;
         let files = self.files_of(to)?;
         self.record_issued(serial, &cert)?;

@@ -48,6 +48,7 @@ pub struct PolicyFile {
     path: PathBuf,
     current: watch::Sender<Arc<Policy>>,
     unrecorded: watch::Sender<Vec<Note>>,
+    last_repeatable: Mutex<Option<ledger::AdminOpId>>,
     /// What is known to be on disk. This lock is held throughout a write.
     saved: Mutex<Contents>,
     save_proof: OnceLock<SaveProof>,
@@ -72,7 +73,14 @@ impl PolicyFile {
         };
         let Contents { policy, unrecorded } = saved.clone();
         let (current, unrecorded) = (watch::Sender::new(policy), watch::Sender::new(unrecorded));
-        Ok(Self { path, current, unrecorded, saved: saved.into(), save_proof: OnceLock::new() })
+        Ok(Self {
+            path,
+            current,
+            unrecorded,
+            last_repeatable: Mutex::default(),
+            saved: saved.into(),
+            save_proof: OnceLock::new(),
+        })
     }
 
     /// Has every write begin with this, after it has chosen what to write. A policy that is reported as saved is
@@ -133,6 +141,15 @@ impl PolicyFile {
     /// Keeps a note until [`Self::forget_notes`]. The next [`Self::save`] writes it.
     pub fn add_note(&self, note: Note) {
         self.unrecorded.send_modify(|notes| notes.push(note));
+    }
+
+    /// Leaves out a repeat of the last such note, which the audit log has or will get. A slow ledger would
+    /// otherwise keep every attempt waiting for its own copy.
+    pub fn add_note_unless_repeated(&self, note: Note) {
+        let mut last = self.last_repeatable.lock().unwrap_or_else(PoisonError::into_inner);
+        if last.replace(note.id) != Some(note.id) {
+            self.add_note(note);
+        }
     }
 
     /// Without room an act must be refused. If its note were dropped instead, an operator could hide it

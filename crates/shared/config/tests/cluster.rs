@@ -397,6 +397,16 @@ fn one_certificate_still_expires_first_after_that_nodes_replacement() {
 }
 
 #[test]
+fn the_rotation_that_the_first_warning_asks_for_renews_the_certificate() {
+    let (_directory, mut cluster) = create();
+    let nodes = cluster.nodes.iter().map(|it| Identity::Node(it.name.clone())).collect();
+    cluster.issue(&nodes, Some(69)).unwrap();
+    cluster.issue(&[Identity::Node("b3".into())].into(), None).unwrap();
+    let expiry = |name| Certificate::load(&cluster.node(name).unwrap().cert).unwrap().expires;
+    assert!((expiry("b3") - expiry("a1")).whole_days() > 200);
+}
+
+#[test]
 fn the_keys_of_an_abandoned_restore_are_still_refused_after_a_recovery() {
     let (_directory, cluster) = create();
     let after_ms = |ms: u128| uuid::Uuid::from_u128(cluster.id.as_u128() + (ms << 80));

@@ -40,6 +40,7 @@ macro_rules! known_issues {
 }
 
 known_issues![
+    site_without_its_learner_takes_over_after_a_short_absence_of_the_witness: ProductionRoles => "partitions settle transfers",
     power_fails_during_a_grant_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
@@ -201,4 +202,15 @@ fn site_dies_just_after_a_learner_of_the_other_has_got_a_vote(world: &mut World)
     super::second_site::witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters(
         world,
     );
+}
+
+/// The witness's silence ends the learner's excuse, and a new one would need a commit.
+fn site_without_its_learner_takes_over_after_a_short_absence_of_the_witness(world: &mut World) {
+    world.kill(B3);
+    world.wait_about_a_second();
+    world.cut(W, ALL);
+    world.wait(400..=500);
+    world.kill(A);
+    world.repair_links();
+    world.expect_service();
 }
