@@ -528,6 +528,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [ledger-523](bugs/ledger-523-one-heard-clock-hides-a-slow-site.md) | A gateway that hears one clock of a slow site lets late payments settle | Fixed |
 | [ledger-551](bugs/ledger-551-errors-of-under-a-second-were-believed.md) | One site's error of up to a second was believed | Fixed |
 | [ledger-553](bugs/ledger-553-a-first-block-passes-for-a-replay.md) | A first block or opening was reported as a replay | Fixed |
+| [ledger-636](bugs/ledger-636-a-lone-sites-clocks-drift.md) | A lone site's drifting clocks pass the promised 200 ms | Open |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -539,7 +540,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-12](bugs/liveness-12-three-gaps-in-status-and-leadership.md) | The status misled in two cases, and leadership stayed on a node that could log no transfer | Fixed |
 | [liveness-13](bugs/liveness-13-a-shared-stall-caused-a-grant.md) | A stall of every disk gave one site the grant, and the cluster waited if that site then died | Fixed |
 | [liveness-14](bugs/liveness-14-recover-gave-up-a-slow-site.md) | `recover` could give up a site that was only slow, and out of the operator's reach | Fixed |
-| [liveness-17](bugs/liveness-17-a-dead-witness-could-not-be-replaced.md) | A leader that waited for a dead witness did not let it be replaced | Fixed |
+| [liveness-17](bugs/liveness-17-a-dead-witness-could-not-be-replaced.md) | A leader that waited for a dead witness did not let it be replaced | Open |
 | [liveness-18](bugs/liveness-18-a-replica-below-its-floor-never-pulled.md) | A partition had no leader if only a replica below its vote floor reached a quorum | Fixed |
 | [liveness-22](bugs/liveness-22-given-up-logs-look-like-old-disks.md) | Replicas that had given up their stranded logs looked like old disks after a second power loss | Fixed |
 | [liveness-25](bugs/liveness-25-a-replica-that-missed-a-change-of-voters-never-pulled.md) | A partition had no leader if the only replica that reached a quorum had missed a change of voters | Fixed |
@@ -595,6 +596,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-612](bugs/liveness-612-two-cuts-paused-a-large-lone-site.md) | Two cuts inside a large lone site paused the ledger for 1.2 s | Fixed |
 | [liveness-613](bugs/liveness-613-a-stuttering-leader-hands-over-late.md) | A slow or stuttering leader can keep its roles for over 500 ms | Open |
 | [liveness-616](bugs/liveness-616-a-handover-through-a-queue-took-too-long.md) | A handover through a queue took too long | Fixed |
+| [liveness-650](bugs/liveness-650-waits-that-bare-scripts-hid.md) | Scripts that ran with bare majorities hid five waits | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -709,7 +711,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-574](bugs/operations-574-a-restore-kept-the-nodes-out-of-a-folder.md) | A restore made directories in a folder store that the nodes could not write to | Fixed |
 | [operations-576](bugs/operations-576-a-refusal-named-the-wrong-partition.md) | A refused recovery named the wrong partition as behind | Fixed |
 | [operations-615](bugs/operations-615-a-hanging-witness-raised-no-alert.md) | A witness whose writes took ten seconds raised no alert | Fixed |
-| [operations-630](bugs/operations-630-false-alerts.md) | Alerts about verdicts and failovers were silenced, or fired without cause | Fixed |
+| [operations-630](bugs/operations-630-false-alerts.md) | Alerts about verdicts and failovers were silenced, or fired without cause | Partly fixed |
+| [operations-633](bugs/operations-633-regressions-beside-rules-6.md) | Fixes of restores, audit notes, owners and certificates broke plain use | Partly fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -784,6 +787,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-532](bugs/replication-532-two-slow-machines-of-a-site-need-the-witness.md) | With two slow machines in one site, some answers take 20 ms | Open |
 | [replication-533](bugs/replication-533-rules-that-no-test-needed.md) | Some safety rules had no test that needed them alone | Partly fixed |
 | [replication-534](bugs/replication-534-needless-waits-of-wide-quorums.md) | Wide quorums brought six needless waits | Partly fixed |
+| [replication-634](bugs/replication-634-an-excuse-ends-too-soon.md) | A short absence of the witness keeps a site without its learner from taking over | Open |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -875,6 +879,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-524](bugs/security-524-a-recovery-forgets-the-last-backup.md) | After a recovery, a host forgets its last backup | Fixed |
 | [security-575](bugs/security-575-two-changes-of-a-setting-in-the-wrong-order.md) | The audit log can have two changes of one setting in the wrong order | Open |
 | [security-592](bugs/security-592-a-loop-of-amendments-stopped-payments.md) | A loop of small changes to the policy stopped every member's payments | Fixed |
+| [security-635](bugs/security-635-gaps-in-the-limit-on-revocations.md) | One operator can still stop a healthy ledger, and a confirmation uses up the allowance | Open |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |

@@ -1,6 +1,6 @@
 # operations-630: Alerts were silenced, or fired without cause
 
-**Status:** Fixed.
+**Status:** Partly fixed. A damaged older copy still raises `MeridianBackupUnsound`, because only a sound one is dated. That has no test yet.
 
 **Found by:** A model acting as a tester, with a real Prometheus beside a lab.
 

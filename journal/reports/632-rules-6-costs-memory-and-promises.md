@@ -17,6 +17,29 @@ The second column is the first version of [wide quorums](../decisions/530-wide-q
 
 With a quiet disk, the median rose by 0.5 ms and p99 by 1 ms. One `site-loss` of each commit missed its p99 while the disk stalled.
 
+## Drills
+Each ran once on `dc1d872e`, the last three on 300,000 accounts and the others at full size. None had a violation.
+
+| Drill | Result |
+|---|---|
+| `site-loss`; `link-cut` | 39 and 156 ms without service |
+| `retry-storm` | p99 of 8.2 ms |
+| `recover` | 20 s without service. It also had 46 elections and 8 removals, which were not traced. The host withheld 119 s of CPU |
+| `rejoin` | 53 s to catch up. **Missed:** 65 GB of disk, and a p99 of 109 ms in the worst second |
+| `slow-leader`; `stutter`; `mild-loss` | Slow for 400 and 400 ms; no removal |
+
+## Memory
+A lab of `195606a9` took 1,500 transfers a second for 121 minutes, with changes and cut-offs, on a very busy machine. It had no violation. The build used jemalloc, for its heap profile.
+
+| a2, MB | Minute 20 | Minute 120 |
+|---|---|---|
+| Resident | 244 | 255 |
+| Live heap | 191 | 216 |
+| ... of which the ID index's runs, mostly their filters | 5 | 26 |
+
+The heap grew by 0.25 MB a minute, and the ID index is nine tenths of that. `filter_memory_mib` bounds its filters. So the profile shows no leak.
+We infer that the faster growth in [report 425](425-what-the-fixes-of-rules-5-cost.md) was memory that mimalloc keeps, and that load's new accounts. This load had no holds or feeds.
+
 ## Promises
 A model that wrote none of the product recorded 339,412 HTTP and gRPC requests to `195606a9` under faults, and sent 200,000 IDs 974,000 times. Its checker caught all 18 planted errors.
 Of 461 promises, 126 held, 75 held in the part that was checked, 22 were broken and 238 were not checked. Nothing acknowledged was lost, and nothing was paid twice.
