@@ -596,6 +596,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-612](bugs/liveness-612-two-cuts-paused-a-large-lone-site.md) | Two cuts inside a large lone site paused the ledger for 1.2 s | Fixed |
 | [liveness-613](bugs/liveness-613-a-stuttering-leader-hands-over-late.md) | A slow or stuttering leader can keep its roles for over 500 ms | Open |
 | [liveness-616](bugs/liveness-616-a-handover-through-a-queue-took-too-long.md) | A handover through a queue took too long | Fixed |
+| [liveness-637](bugs/liveness-637-a-leader-outruns-the-others.md) | A leader that holds every partition outruns the other machines | Open |
 | [liveness-650](bugs/liveness-650-waits-that-bare-scripts-hid.md) | Scripts that ran with bare majorities hid five waits | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
