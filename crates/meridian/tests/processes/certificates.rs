@@ -530,6 +530,13 @@ fn a_node_that_is_still_copying_a_partition_does_not_make_a_revocation_safe() {
     assert!(!config::could_serve_without(&status, &shut_out));
 }
 
+#[test]
+fn a_majority_that_is_no_wide_quorum_does_not_make_a_revocation_safe() {
+    for shut_out in [["witness", "a1", "a3"], ["a1", "a2", "b3"]] {
+        assert!(!config::could_serve_without(&healthy_status(), &shut_out.map(str::to_owned)));
+    }
+}
+
 /// a2 has just restarted, and cannot rejoin once its group has no quorum.
 #[test]
 fn a_node_that_has_not_rejoined_does_not_make_a_revocation_safe() {

@@ -529,6 +529,116 @@ fn one_operator_revokes_no_more_by_asking_every_node_at_once() {
     house.yes("certs revoke --operator alice --as bob --timeout 60");
 }
 
+impl House {
+    fn under_the_rule() -> Self {
+        let house = Self::start();
+        house.yes("approvals on");
+        house
+    }
+
+    #[track_caller]
+    fn needs_a_second(&self, words: &str) {
+        self.0.refuse(&format!("certs revoke {words} --cluster lab.json"), "second operator");
+    }
+
+    /// A node that is starved of CPU counts as down, which may make the revocation need a second operator.
+    #[track_caller]
+    fn revokes_alone(&self, words: &str) {
+        let words = format!("certs revoke {words} --cluster lab.json");
+        until(|| self.0.spawn(&words).finish().0 == Some(0));
+    }
+
+    #[track_caller]
+    fn serves(&self) {
+        self.yes("transfer --debit 1 --credit 2 --amount 1 --member 7 --timeout 60");
+    }
+
+    fn key_of(&self, node: &str) -> config::Serial {
+        Certificate::load(&self.0.cluster().node(node).unwrap().cert).unwrap().serial
+    }
+}
+
+#[test]
+fn one_operator_cannot_stop_the_ledger_with_an_eviction_and_revocations() {
+    let house = House::under_the_rule();
+    house.yes("evict b --as alice");
+    house.needs_a_second("--node witness --node a1 --force --timeout 0 --as alice");
+    house.needs_a_second("--node witness --force --timeout 0 --as alice");
+    house.revokes_alone("--node a1 --force --as alice");
+    house.0.succeed("lab kill a1 --dir .");
+    house.needs_a_second("--node a2 --force --timeout 0 --as alice");
+    house.serves();
+}
+
+#[test]
+fn one_operator_cannot_revoke_the_new_certificates_of_a_rotation_one_by_one() {
+    let house = House::under_the_rule();
+    house.yes("certs rotate --node a1 --node a2 --node b1 --node b2");
+    let revoked = ["a1", "a2", "b1", "b2"].into_iter().filter(|node| {
+        let revoke = json!({ "revoke": [house.key_of(node)], "force": true });
+        house.https("alice", "a3", "POST /v1/policy", revoke).0 == 200
+    });
+    assert!(revoked.count() <= 1, "the ledger stops once its links are reset");
+}
+
+#[test]
+fn one_operator_can_end_the_rotation_of_every_node_in_turn() {
+    let house = House::under_the_rule();
+    for node in ["a1", "witness", "b1", "a2"] {
+        house.yes(&format!("certs rotate --node {node}"));
+        let kept = house.key_of(node);
+        house.revokes_alone(&format!("--node {node} --superseded --keep {kept} --as alice"));
+    }
+    house.serves();
+}
+
+#[test]
+fn neither_a_confirmation_nor_a_dead_nodes_revocation_keeps_an_operator_from_revoking_a_key() {
+    let house = House::under_the_rule();
+    house.yes("certs issue --operator carol --operator dave");
+    house.needs_a_second("--operator carol --operator dave --as alice");
+    house.yes("certs revoke --operator carol --operator dave --as bob --timeout 60");
+    house.yes("certs revoke --operator alice --as bob --timeout 60");
+
+    house.0.succeed("lab kill b3 --dir .");
+    house.revokes_alone("--node b3 --stopped b3 --as bob");
+    house.revokes_alone("--node a3 --stopped b3 --force --as bob");
+    house.0.succeed("lab kill a3 --dir .");
+    house.needs_a_second("--node b2 --force --timeout 0 --as bob");
+    house.serves();
+}
+
+/// Bob's host knows of a later generation, so his command sends a longer range.
+#[test]
+fn two_operators_agree_on_a_revocation_by_name_although_their_hosts_know_other_generations() {
+    let house = House::under_the_rule();
+    let holders = ["carol", "dave"].map(|it| config::Identity::Operator(it.parse().unwrap()));
+    let ranges = |known: &[config::Serial]| {
+        let generations = house.0.cluster().generations(known.iter().copied()).unwrap();
+        holders.each_ref().map(|it| generations.all_of(it))
+    };
+    let revoke =
+        |name, ranges| house.https(name, "a1", "POST /v1/policy", json!({ "revoke": ranges })).0;
+    let later = ranges(&ranges(&[]));
+    assert_eq!([revoke("alice", ranges(&[])), revoke("bob", later)], [409, 200]);
+    assert_eq!(revoke("bob", ranges(&later)), 409, "Alice's request has been used twice");
+}
+
+#[test]
+fn a_machine_without_a_replica_demands_a_second_operator_only_under_the_rule() {
+    let house = House(TestDir::new());
+    house.0.succeed("lab up --dir . --sample 10 --machines 4 --partitions 1");
+    let replicas = house.yes("status")["partitions"][0]["replicas"].to_string();
+    let idle = ["a1", "a2", "a3", "a4"].into_iter().find(|it| !replicas.contains(it)).unwrap();
+    let revoke = |numbers: [u8; 2]| {
+        let revoke = json!({ "revoke": numbers.map(|it| format!("2{it}{:030}", 1)) });
+        house.https("operator", idle, "POST /v1/policy", revoke).0
+    };
+    until(|| revoke([1, 2]) == 200);
+    house.yes("approvals on");
+    assert_eq!(revoke([3, 4]), 409);
+}
+
 #[test]
 fn no_vote_of_a_revoked_key_counts_and_its_replacement_votes_anew() {
     let house = House::start();

@@ -881,6 +881,23 @@ mod known_issues {
         assert_eq!(answer.unwrap().0, 200, "one key has shut every other operator out");
     }
 
+    #[test]
+    #[should_panic(expected = "one key has shut every other operator out")]
+    fn without_the_two_person_rule_one_operator_cannot_revoke_all_the_others() {
+        let dir = TestDir::with_lab();
+        dir.succeed("certs issue --operator alice --operator bob --cluster lab.json");
+        let (thief, cluster, operator) = (mallory(&dir), dir.cluster(), Caller::Operator);
+        let others =
+            ["operator", "alice", "bob"].map(|it| cluster.clone().acting_as(it.parse().unwrap()));
+        let key =
+            |it: &Cluster| Certificate::load(&it.credentials(operator).unwrap().cert).unwrap();
+        let revoke = json!({ "revoke": others.each_ref().map(|it| key(it).serial) });
+        https(&thief, operator, "a1", "POST /v1/policy", &revoke).unwrap();
+        let is_served =
+            |it| https(it, operator, "a1", "GET /v1/policy", &Value::Null).unwrap().0 == 200;
+        assert!(others.iter().any(is_served), "one key has shut every other operator out");
+    }
+
     /// The scripted a1 hears of no revocation, as its thief would pretend.
     #[test]
     #[should_panic(expected = "the client has believed a revoked key")]

@@ -53,6 +53,8 @@ pub(crate) struct PeerDirectory {
     holders: RwLock<BTreeMap<Serial, String>>,
     /// The certificate with which each peer made its latest link.
     linked_with: RwLock<BTreeMap<NodeId, Serial>>,
+    /// The certificate that each peer has shown last, unless it has since been found not to run.
+    presented: RwLock<BTreeMap<String, Serial>>,
 }
 
 impl PeerDirectory {
@@ -65,6 +67,7 @@ impl PeerDirectory {
             offered: None.into(),
             holders: RwLock::default(),
             linked_with: RwLock::default(),
+            presented: RwLock::default(),
         }
     }
 
@@ -148,6 +151,20 @@ impl PeerDirectory {
 
     pub fn note_link(&self, peer: NodeId, serial: Serial) {
         self.linked_with.write().unwrap_or_else(PoisonError::into_inner).insert(peer, serial);
+        self.locate(peer).inspect(|(name, _)| self.note_presented(name, Some(serial)));
+    }
+
+    pub fn note_presented(&self, name: &str, serial: Option<Serial>) {
+        let mut presented = self.presented.write().unwrap_or_else(PoisonError::into_inner);
+        presented.remove(name);
+        presented.extend(serial.map(|it| (name.to_owned(), it)));
+    }
+
+    /// It includes this node's own.
+    pub fn presented_certificates(&self) -> Vec<(String, Serial)> {
+        let own = Certificate::load(&self.me.cert).map(|it| (self.me.name.clone(), it.serial));
+        let presented = self.presented.read().unwrap_or_else(PoisonError::into_inner);
+        presented.clone().into_iter().chain(own).collect()
     }
 
     /// The certificate with which each node made its latest link. It includes this one's own.

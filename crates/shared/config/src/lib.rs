@@ -72,7 +72,7 @@ pub use policy::{
 };
 pub use policy_file::PolicyFile;
 pub use presence::{Presence, presence_of};
-pub use revocation_check::{INTENT_LASTS, could_serve_without};
+pub use revocation_check::{INTENT_LASTS, could_serve_after_evicting, could_serve_without};
 pub use serial::Serial;
 pub use sightings::{Sighting, Sightings};
 pub use signature::{DocumentSigner, DocumentVerifier};

@@ -27,7 +27,7 @@ fn of_setting(kind: &str, set: Stamp, what: String) -> Note {
 impl Policy {
     /// A note for each revocation and each setting that `earlier` lacks, oldest first.
     pub(crate) fn notes_since(&self, earlier: &Self) -> Vec<Note> {
-        let (Self { revoked, limits, drained, evicted, evict_over_ms }, mut notes) =
+        let (Self { revoked, confirmed: _, limits, drained, evicted, evict_over_ms }, mut notes) =
             (self, Vec::new());
         for (serial, &stamp) in revoked.iter().filter(|it| !earlier.revoked.contains_key(it.0)) {
             let which = if serial.is_range() { "the range of certificates" } else { "certificate" };

@@ -9,7 +9,7 @@
 //! Invariant: `merge` never loses a revocation, and two copies that have merged the same changes
 //! are equal, whatever the order of the merges.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -36,6 +36,10 @@ pub struct Policy {
     /// certificates that a holder had when it was revoked by name.
     #[schemars(with = "BTreeMap<String, Stamp>")]
     pub revoked: BTreeMap<Serial, Stamp>,
+    /// The revocations for which two operators asked. They use up neither one's daily allowance.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    #[schemars(with = "Vec<String>")]
+    pub confirmed: BTreeSet<Serial>,
     /// By member's number, or `default`.
     #[schemars(with = "BTreeMap<String, LimitSet>")]
     pub limits: BTreeMap<Limited, LimitSet>,
@@ -262,7 +266,7 @@ impl Policy {
 
     /// What a restored or recovered ledger keeps. Drains and evictions concern only the present machines.
     pub fn for_successor(self) -> Self {
-        let Self { revoked, limits, drained: _, evicted: _, evict_over_ms } = self;
+        let Self { revoked, confirmed: _, limits, drained: _, evicted: _, evict_over_ms } = self;
         Self { revoked, limits, evict_over_ms, ..Self::default() }
     }
 
@@ -270,6 +274,7 @@ impl Policy {
         for (serial, stamp) in other.revoked {
             self.revoked.entry(serial).and_modify(|ours| *ours = stamp.min(*ours)).or_insert(stamp);
         }
+        self.confirmed.extend(other.confirmed);
         for (target, set) in other.limits {
             self.limits.entry(target).and_modify(|ours| *ours = set.max(*ours)).or_insert(set);
         }

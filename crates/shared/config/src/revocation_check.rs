@@ -27,8 +27,20 @@ pub fn could_serve_without(status: &Status, shut_out: &[String]) -> bool {
         };
         names.iter().filter(stays).count()
     };
-    let has_quorum =
-        |it: &PartitionStatus, sites: &[Site]| 2 * left(&it.voters, sites) > it.voters.len();
+    // A majority must be a wide quorum too. The status does not show who is excused, so nobody counts as that.
+    let has_quorum = |it: &PartitionStatus, sites: &[Site]| {
+        let votes = |site: Site| {
+            status
+                .nodes
+                .iter()
+                .any(|node| node.site == site.name() && it.voters.contains(&node.name))
+        };
+        let [a, b] = [Site::A, Site::B].map(|site| left(&it.replicas, &[site]));
+        let is_wide = !(votes(Site::A) && votes(Site::B))
+            || a.min(b) >= 2
+            || a.max(b) >= 3 && left(&it.voters, &[Site::Witness]) > 0;
+        is_wide && 2 * left(&it.voters, sites) > it.voters.len()
+    };
     let both_serve = status.partitions.iter().all(|it| {
         has_quorum(it, &[Site::A, Site::B, Site::Witness])
             && left(&it.replicas, &[Site::A, Site::B]) >= 3
@@ -43,4 +55,10 @@ pub fn could_serve_without(status: &Status, shut_out: &[String]) -> bool {
             && status.partitions.iter().all(works)
     };
     status.grant.is_none() && both_serve || [Site::A, Site::B].into_iter().any(serves_alone)
+}
+
+/// The same, once the eviction of this site has taken effect.
+pub fn could_serve_after_evicting(site: Site, status: &Status, shut_out: &[String]) -> bool {
+    let other = if site == Site::A { Site::B } else { Site::A };
+    could_serve_without(&Status { grant: Some(other.name().into()), ..status.clone() }, shut_out)
 }

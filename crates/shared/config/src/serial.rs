@@ -105,6 +105,12 @@ impl Serial {
                 && !spares_it
     }
 
+    /// Like [`Self::covers`], but a revocation by name also stands for one from a host that knows a later generation.
+    pub fn is_meant_to_cover(self, other: Self) -> bool {
+        let is_by_name = self.is_range() && self.0 & RANDOM == 0;
+        self.covers(other) || is_by_name && self.0 & HOLDER == other.0 & HOLDER
+    }
+
     /// Where the ranges that may cover this number lie among all numbers.
     pub(crate) fn covering(self) -> impl Iterator<Item = RangeInclusive<Self>> {
         let is_node = self.0 & KIND == NODE;

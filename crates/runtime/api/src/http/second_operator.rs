@@ -3,28 +3,31 @@
 //! One operator may revoke enough to shut out a stolen key. For more, a second must send the same request.
 //! That is no proposal, because a thief could cancel those, or keep the ledger from committing them.
 //!
-//! A node announces a revocation to a majority before it makes it, and then checks it again. So an operator
+//! A node announces a revocation to the others before it makes it, and then checks it again. So an operator
 //! gains nothing by asking several nodes at once.
 //!
 //! Invariant: nothing that one operator sends can keep another from revoking it.
+//!
+//! Invariant: whatever one operator revokes, the ledger can serve, with that operator's evictions and without.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use config::{Identity, PolicyFile, Serial, Site, Stamp};
-use service::{NodeStatus, Status};
+use config::{Identity, Policy, PolicyFile, Serial, Site, Stamp};
+use ledger::{Note, ProposalAnswer, ProposalNumber, ProposalQuery};
+use service::{Reply, Status};
 use wire::{Class, Problem};
 
-use super::policy::nodes_shut_out;
 use super::{Caller, Shared, status};
-use crate::backend::Operator;
+use crate::backend::{Backend, Operator};
 
 /// How many others one operator may revoke in a day.
 const OPERATORS_MAX: usize = 1;
 const MEMBERS_MAX: usize = 3;
 const DAY_MS: u64 = 86_400_000;
 const CONFIRM_WITHIN: Duration = Duration::from_secs(3600);
+const LEDGER_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 
 /// The last request that was refused to each certificate, so no flood can displace another's.
 #[derive(Default)]
@@ -36,49 +39,104 @@ struct Request {
     serials: Vec<Serial>,
 }
 
-/// Fails unless the operator may revoke `serials` alone, or another has asked for that too.
+impl Unconfirmed {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Serial, Request>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The note of another operator's request for this revocation, if there is one.
+    fn confirmed_by(&self, stamp: Stamp, policy: &Policy, serials: &[Serial]) -> Option<Note> {
+        let mut requests = self.lock();
+        requests.retain(|&key, it| it.at.elapsed() < CONFIRM_WITHIN && !policy.is_revoked(key));
+        let agrees = |first: &&Request| {
+            // A request that has been carried out is no consent to revoking the replacements.
+            let open = || first.serials.iter().filter(|&&it| !policy.is_revoked(it));
+            first.stamp.by != stamp.by
+                && serials.iter().all(|&serial| open().any(|it| it.is_meant_to_cover(serial)))
+        };
+        let first = requests.values().find(agrees)?;
+        let (one, more) = (serials[0], serials.len() - 1);
+        let what = format!("ask to revoke {one} and {more} more, which {} has confirmed", stamp.by);
+        Some(config::note("revoke", what.clone(), first.stamp, what))
+    }
+}
+
+/// Fails unless the operator may revoke `serials` alone, or another has asked for that too. In that case it
+/// returns the note of the other's request. A request that fails is kept for whoever confirms it.
 pub(super) async fn check(
     shared: &Shared,
     session: &Caller,
     operator: Operator,
     serials: &[Serial],
-) -> Result<(), Problem> {
-    let status = status(session.clone()).await.ok();
-    let status = status.as_deref();
-    let Some(announcement) = allowed_alone(&shared.policy, &operator, status, serials) else {
-        return confirm(shared, session, serials);
-    };
-    if announcement.is_empty() {
-        return Ok(());
+) -> Result<Option<Note>, Problem> {
+    let (file, stamp) = (&shared.policy, session.stamp());
+    let first_request = shared.unconfirmed.confirmed_by(stamp, &file.current(), serials);
+    if first_request.is_some() || may_revoke_alone(file, session, operator, serials).await {
+        return Ok(first_request);
     }
-    let majority = status.map_or(usize::MAX, |it| it.nodes.len() / 2 + 1);
-    let backend = operator.backend.clone();
-    let announce = move || backend.announce_revocation(&announcement).take(majority).count();
-    session.lanes.surveys.run(announce).await;
-    match allowed_alone(&shared.policy, &operator, status, serials) {
-        Some(_) => Ok(()),
-        None => confirm(shared, session, serials),
-    }
+    let request = Request { stamp, at: Instant::now(), serials: serials.into() };
+    shared.unconfirmed.lock().insert(session.serial(), request);
+    let message = format!(
+        "one operator alone can revoke {OPERATORS_MAX} other operator and {MEMBERS_MAX} members in \
+         24 hours, and one node at a time if the ledger can spare it; have a second operator make \
+         the same revocation within an hour"
+    );
+    Err(Problem::new(Class::Conflict, "second_operator_required", message))
 }
 
-/// If the operator may revoke `serials` alone, returns what the other nodes must be told first.
-fn allowed_alone(
+async fn may_revoke_alone(
     file: &PolicyFile,
-    operator: &Operator,
-    status: Option<&Status>,
+    session: &Caller,
+    operator: Operator,
     serials: &[Serial],
-) -> Option<Vec<Serial>> {
-    Some(
-        [of_callers(file, operator, serials)?, of_nodes(file, operator, status, serials)?].concat(),
-    )
+) -> bool {
+    let (backend, before) = (operator.backend.clone(), status(session.clone()).await.ok());
+    if before.as_deref().is_some_and(has_no_replica) && is_rule_off(session).await {
+        return true;
+    }
+    let nodes = backend.nodes_with(serials);
+    let allowed = |status: Option<&Status>, heard: Option<&[String]>| {
+        let (mut announcement, backend) =
+            (of_callers(file, &operator, serials)?, &*operator.backend);
+        if !nodes.is_empty() {
+            announcement.extend(of_nodes(file, backend, status?, heard, &nodes, serials)?);
+        }
+        Some(announcement)
+    };
+    let Some(announcement) = allowed(before.as_deref(), None) else { return false };
+    // Only an answer from each node shows which of them the ledger can count on.
+    let awaited = match before.filter(|_| nodes.is_empty()) {
+        _ if announcement.is_empty() && nodes.is_empty() => return true,
+        Some(status) => status.nodes.len() / 2 + 1,
+        None => usize::MAX,
+    };
+    let announce = move || Vec::from_iter(backend.announce_revocation(&announcement).take(awaited));
+    let heard = session.lanes.surveys.run(announce).await;
+    allowed(status(session.clone()).await.ok().as_deref(), Some(&heard)).is_some()
 }
 
+fn has_no_replica(status: &Status) -> bool {
+    status.partitions.iter().all(|it| !it.replicas.contains(&status.seen_by))
+}
+
+/// Asks the ledger, for a node that has no replica to look at.
+async fn is_rule_off(session: &Caller) -> bool {
+    let list = session.call(ProposalQuery::After(ProposalNumber::MAX).into());
+    let Ok(Reply::Proposal(answer)) = tokio::time::timeout(LEDGER_ANSWERS_WITHIN, list).await
+    else {
+        return false;
+    };
+    matches!(*answer, ProposalAnswer::List { is_two_person: false, .. })
+}
+
+/// If the operator may revoke these callers alone, returns what the other nodes must be told first.
 fn of_callers(file: &PolicyFile, operator: &Operator, serials: &[Serial]) -> Option<Vec<Serial>> {
     let (own, now_ms) =
         (Identity::Operator(operator.name), telemetry::unix_time().as_millis() as u64);
     let (announced, policy) = (operator.backend.announced_revocations(), file.current());
     let is_recent = |it: &Stamp| it.by == operator.name && it.at_ms.abs_diff(now_ms) < DAY_MS;
     let made = policy.revoked.iter().filter(|it| is_recent(it.1)).map(|it| it.0);
+    let made = made.filter(|it| !policy.confirmed.contains(it));
     let begun = announced.iter().filter(|&&it| it == it.announced_by(&own));
     let counts = |it: &&Serial| !it.is_of(&own) && !it.is_of_any_node();
     let all = made.chain(begun).chain(serials).filter(counts);
@@ -92,50 +150,51 @@ fn of_callers(file: &PolicyFile, operator: &Operator, serials: &[Serial]) -> Opt
     serials.iter().filter(counts).map(|it| fits(it).then(|| it.announced_by(&own))).collect()
 }
 
-/// One data node may be shut out at a time. A machine that has been replaced serves nobody, and the witness
-/// could otherwise prevent its own revocation by a false announcement. It is not enough that a node is down,
-/// since it may only seem so to this one.
+/// Likewise for the `named` nodes. One may be shut out at a time, and only if the ledger can spare it. After the
+/// announcement, it must also spare those that were not `heard`.
 fn of_nodes(
     file: &PolicyFile,
-    Operator { backend, .. }: &Operator,
-    status: Option<&Status>,
+    backend: &dyn Backend,
+    status: &Status,
+    heard: Option<&[String]>,
+    named: &[String],
     serials: &[Serial],
 ) -> Option<Vec<Serial>> {
-    let node = |name: &String| status?.nodes.iter().find(|it| it.name == *name);
-    let has_data = |it: &NodeStatus| it.site != Site::Witness.name();
-    let (mut hit, policy) = (backend.linked_certificates(), file.current());
-    hit.retain(|(name, linked)| {
-        node(name).is_none_or(|it| (it.up || it.machine.since == 0) && has_data(it))
-            && serials.iter().any(|it| it.covers(*linked))
-            && !policy.is_revoked(*linked)
+    let (announced, policy) = (backend.announced_revocations(), file.current());
+    let linked = BTreeMap::from_iter(backend.linked_certificates());
+    let presented = BTreeMap::from_iter(backend.presented_certificates());
+    let keys = |name| linked.get(name).into_iter().chain(presented.get(name)).copied();
+    let is_hit = |key: Serial| serials.iter().any(|it| it.covers(key)) && !policy.is_revoked(key);
+    let is_out = |key: Serial| announced.iter().any(|it| it.covers(key)) || policy.is_revoked(key);
+    let is_made = serials.iter().all(|&it| policy.is_revoked(it));
+    // A machine that has been replaced serves nobody. It is not enough that a node is down, since it may
+    // only seem so to this one.
+    let mut hit = status.nodes.iter().filter(|it| {
+        let is_unseen = keys(&it.name).next().is_none() && named.contains(&it.name) && !is_made;
+        (it.up || it.machine.since == 0) && (is_unseen || keys(&it.name).any(is_hit))
     });
-    let mut out = BTreeSet::from_iter(nodes_shut_out(&**backend, file));
-    out.retain(|name| node(name).is_none_or(has_data));
-    out.extend(hit.iter().map(|(name, _)| name.clone()));
-    (hit.is_empty() || out.len() == 1).then(|| hit.iter().map(|&(_, serial)| serial).collect())
-}
-
-/// Succeeds if another operator has asked for this, and otherwise keeps the request for one who will.
-fn confirm(shared: &Shared, session: &Caller, serials: &[Serial]) -> Result<(), Problem> {
-    let (stamp, policy) = (session.stamp(), shared.policy.current());
-    let mut requests = shared.unconfirmed.0.lock().unwrap_or_else(PoisonError::into_inner);
-    requests.retain(|&key, it| it.at.elapsed() < CONFIRM_WITHIN && !policy.is_revoked(key));
-    let agrees = |first: &&Request| {
-        let is_asked = |&serial: &Serial| first.serials.iter().any(|it| it.covers(serial));
-        first.stamp.by != stamp.by && serials.iter().all(is_asked)
+    let Some(node) = hit.next() else { return Some(Vec::new()) };
+    // Amid a rotation, a node that loses only its new certificate seems well until its links are reset.
+    let is_delayed =
+        linked.get(&node.name).is_some_and(|&it| !is_hit(it) && !policy.is_revoked(it));
+    let out = status.nodes.iter().filter(|it| it.name != node.name && keys(&it.name).any(is_out));
+    let out = Vec::from_iter(out);
+    let is_few = match out[..] {
+        [] => true,
+        // Without the witness, the move of a replica could take the last node that a site can spare.
+        [other] => {
+            !presented.contains_key(&other.name)
+                && [node, other].iter().all(|it| it.site != Site::Witness.name())
+        }
+        _ => false,
     };
-    if let Some(first) = requests.values().find(agrees) {
-        let (one, more) = (serials[0], serials.len() - 1);
-        let what = format!("ask to revoke {one} and {more} more, which {} has confirmed", stamp.by);
-        shared.policy.add_note(config::note("revoke", what.clone(), first.stamp, what));
-        return Ok(());
-    }
-    requests
-        .insert(session.serial(), Request { stamp, at: Instant::now(), serials: serials.into() });
-    let message = format!(
-        "one operator alone can revoke {OPERATORS_MAX} other operator and {MEMBERS_MAX} members in \
-         24 hours, and one data node at a time; have a second operator make the same revocation \
-         within an hour"
-    );
-    Err(Problem::new(Class::Conflict, "second_operator_required", message))
+    let silent = status.nodes.iter().filter(|it| heard.is_some_and(|all| !all.contains(&it.name)));
+    let gone = Vec::from_iter(silent.chain(out).chain([node]).map(|it| it.name.clone()));
+    let evicted = policy.evicted.and_then(|it| it.value.site());
+    let is_allowed = hit.next().is_none()
+        && !is_delayed
+        && is_few
+        && config::could_serve_without(status, &gone)
+        && evicted.is_none_or(|site| config::could_serve_after_evicting(site, status, &gone));
+    is_allowed.then(|| keys(&node.name).filter(|&it| is_hit(it)).collect())
 }
