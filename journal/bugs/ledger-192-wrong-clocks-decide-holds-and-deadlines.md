@@ -1,6 +1,6 @@
 # ledger-192: Wrong clocks expired holds, declined payments, or let them settle late
 
-**Status:** Fixed, unless two of the three locations were started with the same wrong time.
+**Status:** Fixed, unless two of the three locations were started with the same wrong time, and the third has restarted too or is not heard.
 
 **Found by:** a model that tested 45a28ac3 from outside, and another that tested slow clocks.
 
@@ -16,6 +16,13 @@
 `a_site_that_started_with_fast_clocks_does_not_take_the_time_along_once_it_serves_alone`, which was expected to fail, and `site_that_starts_alone_with_fast_clocks_expires_no_hold`.
 Nodes that all started with slow clocks let true deadlines pass. They too ask the witness, if they are behind the ledger's own time.
 
-**Both sites that start with one wrong time** cannot be told from a witness whose one clock is wrong, and that must delay nothing. `both_sites_that_start_with_the_same_fast_time_do_not_take_the_time_along` is expected to fail.
+**Both sites that restart with one wrong time** are put in doubt by a witness that has kept running ([700](../decisions/700-the-witnesss-monotonic-clock.md)).
+`a_witness_that_has_kept_running_puts_both_sites_in_doubt_if_they_restart_with_a_wrong_time` failed without that, and on a lab the time leapt by an hour.
+If the sites are right, holds wait until the witness's clock is corrected or the witness is restarted.
+
+**Why no fix is possible for the rest.** Let everything stop at time T, and start again with both sites at T plus a day and the witness at T. Either no time has passed and the sites are wrong, or a day has passed
+and the witness has kept the time of its last stop, as a machine without a battery does. Every disk and every reading is the same, the last logged time included. In the second case one clock is wrong, which must delay nothing.
+[We built the doubt anyway](../experiments/stricter-clocks/README.md), and it broke that promise. A location that is not heard may be dead, which must delay nothing either.
+`both_sites_that_start_with_the_same_fast_time_do_not_take_the_time_along` is expected to fail.
 
 **Cost.** After a rightful jump of most clocks, as when all machines were suspended, times are early and holds wait until two nodes are restarted. A leader needs a report from the other site unless its own has the grant, and one from any peer within 200 ms.

@@ -15,6 +15,7 @@ If the witness has had the new time all along, a small step counts at once.
 `a_small_jump_of_both_sites_clocks_is_not_followed_against_the_witness` and `a_small_correction_of_both_sites_clocks_counts_at_once_if_the_witness_agrees`.
 
 **What remains, and why.** A step of under 2 s that every clock takes is followed at 1 ms a second. Clocks that started 0.9 s behind and were set right give the same readings for ever as right ones that were set 0.9 s ahead.
-Right clocks must give a right time, so no rule serves both. `a_small_jump_that_every_clock_takes_never_moves_the_time` is expected to fail.
+Right clocks must give a right time, so no rule serves both. [We built the other rule](../experiments/stricter-clocks/README.md), and right clocks then gave times that were 900 ms early for ever.
+`a_small_jump_that_every_clock_takes_never_moves_the_time` is expected to fail.
 
 **Cost.** After a rightful step forward of all clocks, times are early by that much, less 1 ms each second. If it was 1.1 to 2 s, holds wait for up to 15 minutes, or until two nodes are restarted.

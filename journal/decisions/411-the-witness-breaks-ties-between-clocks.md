@@ -1,6 +1,6 @@
 # 411 The witness breaks ties between clocks
 
-**Status:** Current. It amends [357](357-which-clocks-to-believe.md).
+**Status:** Current, as amended by [700](700-the-witnesss-monotonic-clock.md). It amends [357](357-which-clocks-to-believe.md).
 
 ## The problem
 A site that serves alone cannot tell from its own clocks whether they started wrong ([ledger-192](../bugs/ledger-192-wrong-clocks-decide-holds-and-deadlines.md)), or whether a single returning clock

@@ -7,10 +7,13 @@
 //! The witness's clock is a third opinion. It can put a time in doubt that no other location has confirmed,
 //! and it can help to outvote a single clock. It never makes a time later than the data nodes' median.
 
+use std::cmp::min_by_key;
+
 use ledger::{PaymentStep, StepAction, StepRequest, Timestamp};
 use service::NodeStatus;
 
 use super::{LEAD_MAX_MS, later};
+use crate::Time;
 
 /// Clocks that are closer than this agree. What difference is left between the sites is in doubt too.
 pub(super) const TOLERANCE_MS: u64 = NodeStatus::CLOCK_OFFSET_MAX_MS;
@@ -29,6 +32,11 @@ pub(super) struct Heard {
 }
 
 impl Heard {
+    pub fn of_witness(time: Timestamp, round_trip: Time) -> Self {
+        let slack_ms = Some(round_trip.as_millis() as u64);
+        Self { time, slack_ms, is_in_own_site: false, is_confirmed: false }
+    }
+
     fn may_reach(&self, time: Timestamp) -> bool {
         time.0.saturating_sub(self.time.0) < TOLERANCE_MS + self.slack_ms.unwrap_or(0)
     }
@@ -41,7 +49,7 @@ impl Heard {
         time.clamp(self.time, self.latest())
     }
 
-    fn distance_ms(&self, time: Timestamp) -> u64 {
+    pub fn distance_ms(&self, time: Timestamp) -> u64 {
         self.nearest_to(time).0.abs_diff(time.0)
     }
 
@@ -66,9 +74,11 @@ pub(super) struct Estimate {
 
 impl Estimate {
     /// It needs two prompt clocks. Those that are behind the ledger's own time count only for lack of others.
+    /// `carried` is the [`super::witness::CarriedTime`].
     pub fn of(
         mut clocks: Vec<Heard>,
         witness: Option<Heard>,
+        carried: Option<Heard>,
         ledger_time: Timestamp,
     ) -> Option<Self> {
         let is_prompt = |it: &&Heard| it.slack_ms.is_none();
@@ -85,10 +95,16 @@ impl Estimate {
         let outvotes_one_clock =
             has_confirmed_clock && witness.is_some_and(|it| it.agrees_with(median));
         let mut estimate = Self { earliest: median, latest: median, is_confirmed };
-        if let Some(witness) = witness
-            && (!is_confirmed || estimate.is_behind(ledger_time) && witness.may_reach(ledger_time))
-        {
-            estimate = estimate.with(opinion([witness].iter(), median)?);
+        let is_alone = !clocks.iter().any(|it| !it.is_in_own_site && it.confirms(median));
+        if let Some(witness) = witness {
+            let is_behind = estimate.is_behind(ledger_time) && witness.may_reach(ledger_time);
+            if let Some(carried) = carried.filter(|_| is_alone && !is_behind) {
+                // One of the witness's two clocks may be wrong.
+                let nearer = min_by_key(witness, carried, |it| it.distance_ms(median));
+                estimate = estimate.reaching(nearer);
+            } else if !is_confirmed || is_behind {
+                estimate = estimate.reaching(witness);
+            }
         }
         // Of only two clocks, nothing shows which is wrong.
         if let [_, later] = clocks[..] {
@@ -110,6 +126,10 @@ impl Estimate {
 
     pub fn with(self, time: Timestamp) -> Self {
         Self { earliest: self.earliest.min(time), latest: self.latest.max(time), ..self }
+    }
+
+    pub fn reaching(self, clock: Heard) -> Self {
+        self.with(clock.nearest_to(self.earliest))
     }
 
     pub fn is_behind(self, time: Timestamp) -> bool {
@@ -172,6 +192,10 @@ impl Doubt {
             && self.span.is_disputed()
             && self.cause != Cause::LedgerIsAhead
             || step.deadline().or(expires).is_some_and(is_in_span)
+    }
+
+    pub fn may_have_reached(self, time: Timestamp) -> bool {
+        time <= self.span.latest
     }
 
     pub fn concerns_request(self, StepRequest { step, basis, .. }: &StepRequest) -> bool {

@@ -8,14 +8,15 @@
 //! Invariant: one wrong clock, even the leader's own, puts an entry's time at most [`LEAD_MAX_MS`]
 //! ahead of a right one. That needs a second clock, so a leader that has heard none has no time.
 //!
-//! Invariant: the same holds for one site's clocks (`estimate`), and for any
-//! number of clocks that jump while their nodes run (`steady`).
+//! Invariant: the same holds for one site's clocks (`estimate`), even if that site serves alone (`witness`),
+//! and for any number of clocks that jump while their nodes run (`steady`).
 //!
 //! Invariant: a leader logs no step whose outcome depends on the [`Doubt`] that it has as it chooses the
 //! entry's time. A gateway's doubt only spares the caller the wait.
 
 mod estimate;
 mod steady;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +27,7 @@ use service::NodeStatus;
 pub(crate) use self::estimate::Doubt;
 use self::estimate::{Cause, Estimate, Heard, TOLERANCE_MS};
 use self::steady::{STEP_MAX_MS, SteadyClock};
+use self::witness::{Agreement, CarriedTime};
 use crate::{ClockReport, Time};
 
 /// How far a leader's time may be ahead of the median. The other clocks are read late by the time
@@ -45,6 +47,8 @@ const JUMP_MIN: Time = Time::from_millis(LEAD_MAX_MS);
 /// How often a node asks for the witness's clock, while it needs that and otherwise.
 const ASK_WITNESS_EVERY: Time = Time::from_millis(50);
 const CHECK_WITNESS_EVERY: Time = Time::from_millis(400);
+/// How long a node that has just started waits for the witness's first answer, before it moves the time far.
+const AWAIT_WITNESS_FOR: Time = Time::from_millis(500);
 /// How long a node's clock must be far from the others before it warns.
 const WARN_AFTER: Time = Time::from_secs(5);
 /// How long a leader must be without a time before the status says so. A short gap follows any pause.
@@ -67,6 +71,13 @@ pub(crate) struct Clocks {
     /// On the witness, the last confirmed clock that has asked. A site that restarts while it serves alone
     /// has its clocks confirmed by this, whatever the witness's own wall clock shows.
     remembered: Option<Reading>,
+    agreement: Agreement,
+    carried: CarriedTime,
+    /// If the witness's [`Agreement`] held at its last answer, how far its clock was ahead of this node's steady
+    /// one, and the round trip.
+    agreed: Option<(i64, Time)>,
+    /// Until when the witness's first answer is awaited.
+    first_answer_due: Option<Time>,
     /// See [`ClockReport::is_confirmed`].
     is_confirmed: bool,
     /// When a jump was last taken for a correction. The witness's earlier answers are about another time.
@@ -189,6 +200,8 @@ impl Clocks {
         {
             self.steady.iter_mut().for_each(|steady| steady.set(time));
             self.corrected_at = now;
+            self.carried.forget();
+            self.agreed = None;
             (reading.steady_clock, reading.is_confirmed, self.is_confirmed) = (time, false, false);
         }
         self.own = Some((me, reading));
@@ -247,11 +260,20 @@ impl Clocks {
     /// Notes whether this node's clock is confirmed. Returns the question for the witness, if one is due.
     pub fn review(&mut self, now: Time) -> Option<ClockReport> {
         let (_, own) = self.own?;
-        self.is_confirmed = self.confirm_own(now);
-        let estimate = Estimate::of(self.heard(Reading::believed, now), None, self.ledger_time);
-        self.awaits_witness = estimate.is_some_and(|it| self.lacks_witness_for(it));
+        self.confirm_own(now);
+        let estimate =
+            Estimate::of(self.heard(Reading::believed, now), None, None, self.ledger_time);
+        // An objection does not expire, or a short absence of the witness would let the wrong time into the log.
+        if self.witness.is_none()
+            && estimate.is_some_and(|it| self.objection_to(it.earliest, now).is_none())
+        {
+            self.agreed = None;
+        }
+        self.first_answer_due = self.first_answer_due.or(estimate.map(|_| now + AWAIT_WITNESS_FOR));
+        self.awaits_witness = estimate.is_some_and(|it| self.lacks_witness_for(it, now));
         let is_needed = estimate.is_some_and(|it| {
             !it.is_confirmed && (!self.needs_other_site || self.hears_each_site())
+                || self.awaits_witness
                 || it.is_disputed()
                 || it.is_behind(self.ledger_time)
         });
@@ -262,8 +284,8 @@ impl Clocks {
         })
     }
 
-    fn confirm_own(&self, now: Time) -> bool {
-        let Some((me, own)) = self.own else { return false };
+    fn confirm_own(&mut self, now: Time) {
+        let Some((me, own)) = self.own else { return };
         let own = own.advanced_to(now).believed();
         let peers =
             || self.all().filter(|it| it.0 != me).map(|it| self.hear(it, Reading::believed, now));
@@ -272,19 +294,65 @@ impl Clocks {
             || peers().any(|it| it.is_confirmed && it.confirms(own))
             || !self.needs_other_site
                 && self.hear_witness(now).is_some_and(|it| it.is_confirmed || it.confirms(own));
-        elsewhere().any(|it| it.confirms(own)) || elsewhere().count() < 2 && otherwise
+        let confirming = elsewhere().filter(|it| it.confirms(own));
+        let (nearest, count) =
+            (confirming.min_by_key(|it| it.distance_ms(own)), elsewhere().count());
+        self.is_confirmed = match nearest {
+            _ if self.objection_to(own, now).is_some() || nearest.is_none() && count >= 2 => {
+                self.carried.forget();
+                false
+            }
+            Some(Heard { time, slack_ms, .. }) => {
+                if slack_ms.is_none() && self.witness.is_some() {
+                    self.carried.set(time, now);
+                }
+                true
+            }
+            None => self.keeps_step_with_witness(own, otherwise, now).unwrap_or(otherwise),
+        };
     }
 
-    /// Without this, a site that has started with fast clocks would log their time once it served alone.
-    fn lacks_witness_for(&self, estimate: Estimate) -> bool {
-        !self.needs_other_site
-            && !estimate.is_confirmed
-            && self.witness.is_none()
-            && self.all().all(|(node, ..)| self.own_site.has(node))
+    /// Whether `own` has not drifted since another location confirmed it, if the witness can tell.
+    fn keeps_step_with_witness(
+        &mut self,
+        own: Timestamp,
+        is_confirmed: bool,
+        now: Time,
+    ) -> Option<bool> {
+        let witness = self.hear_witness(now)?;
+        match self.carried.hear(now) {
+            // It is the witness's monotonic clock that is wrong.
+            Some(carried) if !carried.confirms(own) && witness.confirms(own) => {
+                self.carried.set(witness.time, now)
+            }
+            // The clock that has confirmed this one may itself have drifted as far as is allowed.
+            None if is_confirmed => {
+                let is_near = witness.distance_ms(own) <= 2 * LEAD_MAX_MS;
+                self.carried.set(if is_near { witness.time } else { own }, now)
+            }
+            _ => {}
+        }
+        Some(self.carried.hear(now)?.confirms(own) || witness.confirms(own))
+    }
+
+    /// Without this, a site that has started with fast clocks would log their time once it served alone. So
+    /// would both sites, before the witness could object.
+    fn lacks_witness_for(&self, estimate: Estimate, now: Time) -> bool {
+        let leaps = estimate.earliest > later(self.ledger_time, LEAD_MAX_MS);
+        leaps && self.first_answer_due.is_some_and(|due| now < due)
+            || !self.needs_other_site
+                && !estimate.is_confirmed
+                && self.witness.is_none()
+                && self.all().all(|(node, ..)| self.own_site.has(node))
     }
 
     /// The witness's answer to a question, unless it has not read its clock since a pause.
-    pub fn answer(&mut self, question: ClockReport, now: Time) -> Option<ClockReport> {
+    pub fn answer(
+        &mut self,
+        from: NodeId,
+        question: ClockReport,
+        now: Time,
+    ) -> Option<ClockReport> {
         let (_, own) = self.own.filter(|(_, it)| now <= it.heard_at + JUMP_MIN)?;
         let asker = Reading::of(question, now);
         let is_confirmed = self.remembered.is_some_and(|it| {
@@ -296,7 +364,9 @@ impl Clocks {
             self.remembered = if asker.is_confirmed { Some(asker) } else { kept };
         }
         let echo = ToEcho::of(question, now).at(now);
-        Some(ClockReport { is_confirmed, ..self.report_with(Some(echo), own.wall_clock, now) })
+        let lacks_time = self.agreement.holds_after(from, question, own.advanced_to(now));
+        let answer = self.report_with(Some(echo), own.wall_clock, now);
+        Some(ClockReport { is_confirmed, lacks_time, ..answer })
     }
 
     pub fn receive_answer(&mut self, answer: ClockReport, now: Time) {
@@ -306,7 +376,12 @@ impl Clocks {
             let is_confirmed = answer.is_confirmed && time <= ROUND_TRIP_MAX;
             self.witness = Some((Reading { is_confirmed, ..Reading::of(answer, now) }, time));
             self.witness_to_echo = Some(ToEcho::of(answer, now));
-            self.is_confirmed = self.confirm_own(now);
+            self.first_answer_due = Some(Time::ZERO);
+            self.carried.carry(answer, time, now);
+            self.agreed = self.own.filter(|_| answer.lacks_time).map(|(_, own)| {
+                (answer.wall_clock.0.wrapping_sub(own.advanced_to(now).steady_clock.0) as i64, time)
+            });
+            self.confirm_own(now);
         }
     }
 
@@ -375,11 +450,7 @@ impl Clocks {
     /// Without this, a site with fast clocks would log their time just after a start or during a cut.
     fn hears_each_site(&self) -> bool {
         let mut heard = self.readings.keys().chain(self.slow_readings.keys());
-        if self.needs_other_site {
-            heard.any(|&it| !self.own_site.has(it))
-        } else {
-            !self.awaits_witness
-        }
+        !self.awaits_witness && (!self.needs_other_site || heard.any(|&it| !self.own_site.has(it)))
     }
 
     pub fn note_role(&mut self, leads: bool, now: Time) {
@@ -412,7 +483,8 @@ impl Clocks {
             return None;
         }
         let own = self.own?.1.advanced_to(now).believed();
-        let earliest = self.estimate(now).filter(|it| !self.lacks_witness_for(it.0))?.0.earliest;
+        let earliest =
+            self.estimate(now).filter(|it| !self.lacks_witness_for(it.0, now))?.0.earliest;
         // Jumps of the monotonic clock that are too small to notice could add up, but do not move this.
         let reported = self.readings.values().map(Reading::believed).max()?;
         Some(own.max(earliest).min(later(earliest.min(reported), LEAD_MAX_MS)))
@@ -497,22 +569,32 @@ impl Clocks {
     /// Its wall clock counts, so that a correction needs no restart.
     fn hear_witness(&self, now: Time) -> Option<Heard> {
         self.witness.map(|(reading, round_trip)| Heard {
-            time: reading.advanced_to(now).wall_clock,
-            slack_ms: Some(round_trip.as_millis() as u64),
-            is_in_own_site: false,
             is_confirmed: reading.is_confirmed && reading.heard_at > self.corrected_at + round_trip,
+            ..Heard::of_witness(reading.advanced_to(now).wall_clock, round_trip)
         })
+    }
+
+    /// The witness's clock, if that has kept an agreed time and differs from this one.
+    fn objection_to(&self, time: Timestamp, now: Time) -> Option<Heard> {
+        let ((lead_ms, round_trip), own) =
+            (self.agreed?, self.own?.1.advanced_to(now).steady_clock);
+        let witness =
+            Heard::of_witness(Timestamp(own.0.saturating_add_signed(lead_ms)), round_trip);
+        (!witness.confirms(time)).then_some(witness)
     }
 
     /// Also returns what it would be disputed for.
     fn estimate(&self, now: Time) -> Option<(Estimate, Cause)> {
-        let by = |clock: fn(&Reading) -> Timestamp| {
-            Estimate::of(self.heard(clock, now), self.hear_witness(now), self.ledger_time)
+        let by = |clock: fn(&Reading) -> Timestamp, carried| {
+            Estimate::of(self.heard(clock, now), self.hear_witness(now), carried, self.ledger_time)
         };
-        let believed = by(Reading::believed)?;
+        let mut believed = by(Reading::believed, self.carried.hear(now))?;
+        if let Some(witness) = self.objection_to(believed.earliest, now) {
+            believed = believed.reaching(witness);
+        }
         // If no site contradicts the clocks that have jumped, they may have been set right.
         if self.all().filter(|(_, reading, _)| reading.has_jumped()).count() >= 2
-            && let Some(shown) = by(|it| it.wall_clock)
+            && let Some(shown) = by(|it| it.wall_clock, None)
             && !(shown.width_ms() > LEAD_MAX_MS
                 && sides_with(shown.distance_ms(believed), shown.width_ms()))
         {

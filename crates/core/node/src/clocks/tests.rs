@@ -138,6 +138,9 @@ struct Cluster {
     /// How far the witness's clock is ahead, if it answers.
     witness_lead_ms: Option<i64>,
     witness: Clocks,
+    /// How far the data nodes' monotonic clocks are ahead, and the witness's.
+    gained_ms: i64,
+    witness_gained_ms: i64,
 }
 
 impl Cluster {
@@ -151,13 +154,15 @@ impl Cluster {
             serves_alone: false,
             witness_lead_ms: Some(0),
             witness: Clocks::new(1),
+            gained_ms: 0,
+            witness_gained_ms: 0,
         };
         cluster.run();
         cluster
     }
 
     fn true_time(&self) -> Timestamp {
-        later(Timestamp(RIGHT), self.now.as_millis() as u64)
+        later(Timestamp(RIGHT), (self.now.as_millis() as i64 - self.gained_ms) as u64)
     }
 
     /// Runs for long enough that a stopped node's clock is forgotten.
@@ -178,12 +183,17 @@ impl Cluster {
                     // Its clock seems to have had this error from the start.
                     let witness = &mut self.witness;
                     witness.steady = None;
+                    let now = now.as_millis() as i64 - self.gained_ms + self.witness_gained_ms;
+                    let now = Time::from_millis(now as u64);
                     witness.note_own(
                         NodeId(6),
                         Timestamp(right.0.saturating_add_signed(lead)),
                         now,
                     );
-                    clocks.receive_answer(witness.answer(question, now).unwrap(), now);
+                    clocks.receive_answer(
+                        witness.answer(NodeId(me), question, now).unwrap(),
+                        self.now,
+                    );
                 }
                 let peers = (0..6).filter(|&to| to != me);
                 reports
@@ -557,6 +567,172 @@ fn a_leap_second_on_every_clock_stops_no_hold_and_needs_no_operator() {
     (cluster.leads_ms, cluster.witness_lead_ms) = ([-1_000; 6], None);
     (0..600).for_each(|_| cluster.expect(-1_000, None));
     assert_eq!(cluster.nodes[0].as_ref().unwrap().doubt_for_steps(cluster.now), None);
+}
+
+impl Cluster {
+    /// The sites have agreed, and nodes 3 to 5 then serve alone.
+    fn left_alone() -> Self {
+        let mut cluster = Self::start([0; 6]);
+        cluster.nodes[..3].fill_with(|| None);
+        Self { serves_alone: true, ..cluster }
+    }
+
+    /// Their wall clocks gain this much in each run. A time server that slews them takes the monotonic ones along.
+    fn drift(&mut self, runs: usize, ms: i64, is_slewed: bool) {
+        for _ in 0..runs {
+            self.leads_ms[3..].iter_mut().for_each(|it| *it += ms);
+            self.gained_ms += if is_slewed { ms } else { 0 };
+            self.expect_no_wrong_outcome();
+        }
+    }
+
+    /// No node may take a time for past that is over 200 ms ahead, or for future that is so far behind.
+    #[track_caller]
+    fn expect_no_wrong_outcome(&mut self) {
+        self.run();
+        for clocks in self.nodes.iter().flatten() {
+            let Some(time) = clocks.entry_time(self.now) else { continue };
+            let latest = clocks.doubt_for_steps(self.now).map_or(time, |it| it.span.latest);
+            let error = self.true_time().clamp(time, latest).0 as i64 - self.true_time().0 as i64;
+            assert!(error.abs() <= 210, "the time is off by {error} ms");
+        }
+    }
+}
+
+#[test]
+fn a_lone_sites_drifting_clocks_decide_no_deadline_and_their_correction_needs_no_restart() {
+    for (ms, is_slewed) in [(1, false), (-1, false), (20, true), (-20, true)] {
+        let mut cluster = Cluster::left_alone();
+        cluster.drift(1, 150 * i64::signum(ms), false);
+        cluster.drift(400, ms, is_slewed);
+        cluster.leads_ms = [0; 6];
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn no_restart_lets_a_lone_sites_drift_begin_anew() {
+    for (ms, restarted) in [10, -10].into_iter().flat_map(|ms| (0..=3).map(move |it| (ms, it))) {
+        for runs in [7, 19, 30] {
+            let mut cluster = Cluster::left_alone();
+            for incarnation in 2..10 {
+                cluster.drift(runs, ms, true);
+                match restarted {
+                    0 => cluster.witness = Clocks::new(incarnation),
+                    _ => {
+                        cluster.nodes[3..][..restarted].fill_with(|| Some(Clocks::new(incarnation)))
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lone_sites_drift_counts_also_while_the_witness_is_down() {
+    let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::left_alone() };
+    for ms in 0..500 {
+        (cluster.leads_ms, cluster.gained_ms) = ([ms; 6], ms);
+        cluster.run();
+    }
+    (cluster.witness, cluster.witness_lead_ms) = (Clocks::new(2), Some(0));
+    cluster.expect_no_wrong_outcome();
+}
+
+#[test]
+fn a_lone_site_whose_machines_stood_still_with_both_clocks_lets_no_deadline_pass() {
+    let mut cluster = Cluster::left_alone();
+    cluster.run();
+    cluster.drift(1, -30_000, true);
+    cluster.expect(-30_000, Some(Cause::SitesDisagree));
+}
+
+#[test]
+fn one_wrong_clock_of_the_witnesss_two_delays_no_lone_site_even_across_its_restart() {
+    let mut cluster = Cluster::left_alone();
+    for (lead, gained, restarts) in
+        [(0, 5_000, false), (600, 5_000, false), (-DAY, -50_000, true), (DAY, 0, true)]
+    {
+        (cluster.witness_lead_ms, cluster.witness_gained_ms) = (Some(lead), gained);
+        if restarts {
+            cluster.witness = Clocks::new(lead as u64);
+        }
+        cluster.expect(0, None);
+        assert!(cluster.nodes.iter().flatten().all(|it| it.doubt_for_steps(cluster.now).is_none()));
+    }
+}
+
+#[test]
+fn a_witness_that_is_far_off_and_drifts_puts_only_its_drift_in_doubt() {
+    let mut cluster = Cluster::left_alone();
+    for ms in (0..900).step_by(10) {
+        (cluster.witness_lead_ms, cluster.witness_gained_ms) = (Some(DAY + ms), ms);
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn a_witness_that_has_kept_running_puts_both_sites_in_doubt_if_they_restart_with_a_wrong_time() {
+    for (lead, at_once) in [(DAY, 6), (-DAY, 6), (600, 6), (DAY, 3), (DAY, 1)] {
+        let mut cluster = Cluster::start([0; 6]);
+        for first in (0..6).step_by(at_once) {
+            cluster.leads_ms[first..][..at_once].fill(lead);
+            cluster.nodes[first..][..at_once].fill_with(|| Some(Clocks::new(2)));
+            cluster.expect_no_wrong_outcome();
+        }
+        cluster.witness_lead_ms = None;
+        cluster.expect(lead.min(0), (lead != 600).then_some(Cause::SitesDisagree));
+        (cluster.leads_ms, cluster.witness_lead_ms) = ([0; 6], Some(0));
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn sites_that_restart_to_correct_every_clock_wait_only_until_the_witness_is_corrected_or_restarted()
+{
+    for restarts in [false, true] {
+        let mut cluster = Cluster { witness_lead_ms: Some(-DAY), ..Cluster::start([-DAY; 6]) };
+        cluster.run();
+        (cluster.leads_ms, cluster.nodes) = ([0; 6], [(); 6].map(|()| Some(Clocks::new(2))));
+        cluster.expect(-DAY, Some(Cause::SitesDisagree));
+        match restarts {
+            true => cluster.witness = Clocks::new(2),
+            false => cluster.witness_lead_ms = Some(0),
+        }
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn a_witness_whose_clocks_go_wrong_delays_no_restart_of_both_sites() {
+    for (gained, is_noticed) in [(0, false), (-30_000, true)] {
+        let mut cluster = Cluster::start([0; 6]);
+        (cluster.witness_lead_ms, cluster.witness_gained_ms) = (Some(-30_000), gained);
+        if is_noticed {
+            cluster.expect(0, None);
+        }
+        cluster.nodes.fill_with(|| Some(Clocks::new(2)));
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn clocks_that_all_start_a_little_behind_and_are_set_right_give_the_right_time_in_the_end() {
+    let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::start([-900; 6]) };
+    cluster.run();
+    cluster.leads_ms = [0; 6];
+    (0..600).for_each(|_| cluster.expect_no_wrong_outcome());
+    cluster.expect(0, None);
+}
+
+#[test]
+fn a_witness_that_starts_with_the_time_of_the_last_stop_delays_nothing() {
+    let (nodes, witness) = ([(); 6].map(|()| Some(Clocks::new(2))), Clocks::new(2));
+    let mut cluster =
+        Cluster { nodes, witness, witness_lead_ms: Some(-DAY), ..Cluster::start([0; 6]) };
+    let stopped_at = Timestamp(cluster.true_time().0 - DAY as u64);
+    cluster.nodes.iter_mut().flatten().for_each(|it| it.note_ledger_time(stopped_at));
+    cluster.expect(0, None);
 }
 
 mod known_issues {

@@ -188,7 +188,7 @@ impl ExecutionStage {
                 self.clocks.receive_answer(answer, outbox.now)
             }
             Message::Clock(question) if outbox.me == replicator.topology().witness() => {
-                if let Some(answer) = self.clocks.answer(question, outbox.now) {
+                if let Some(answer) = self.clocks.answer(from, question, outbox.now) {
                     outbox.send(from, Message::Clock(answer))
                 }
             }

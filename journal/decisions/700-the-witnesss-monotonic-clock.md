@@ -1,0 +1,31 @@
+# 700 The witness's monotonic clock shows who has moved
+
+**Status:** Current. It amends [411](411-the-witness-breaks-ties-between-clocks.md).
+
+## The problem
+One wrong clock must delay nothing, so confirmed data nodes ignored the witness's. A lone site could then drift without bound ([ledger-636](../bugs/ledger-636-a-lone-sites-clocks-drift.md)),
+and both sites could restart an hour ahead beside a witness that had been right all along ([ledger-192](../bugs/ledger-192-wrong-clocks-decide-holds-and-deadlines.md)).
+
+## The options
+None was timed. The first two were not built.
+
+| Option | Verdict |
+|---|---|
+| A lone node goes by its own monotonic clock | A time server that slews the wall clock slews that one too |
+| Count the witness's wall clock once the site has drifted from it by 200 ms | A witness without a time server is far off and drifts as well, so it would put hours in doubt |
+| Count the witness's wall clock whenever it lies between the last logged time and the sites' | [Built](../experiments/stricter-clocks/README.md). One slow witness then stops every hold |
+| **Compare the clocks with the witness's monotonic clock, from when they last agreed** | Chosen. Its answers already had that clock, so the protocol is the same |
+
+## The rules
+- A data node carries on the time of the other site's nearest clock. Without one, it begins from the witness's wall clock if that is within 400 ms, and otherwise from its own confirmed clock.
+- While no clock of the other site confirms the median, the doubt reaches to the nearer of that time and the witness's wall clock.
+- Across a restart of the witness, the node carries the time itself. It then takes the witness's wall clock if its own drift can explain the difference.
+- The witness says whether its clock has agreed with a confirmed one, and has not moved since. It stops saying so once a process with which it agreed has another time, for then it may have moved itself.
+- While it says so, a different time is in doubt even if both sites have it. A node that has just started waits up to 500 ms for its first answer.
+
+## What failed
+At first only a node whose own clock was wrong took the witness's objection. In a restart of one node at a time, the last right node then logged the others' time.
+And each restart of the witness forgave a little drift, which added up.
+
+## What remains
+An earlier release's witness never objects. One that does not answer within the 500 ms cannot.
