@@ -29,4 +29,4 @@ Only the last was built, and none was timed.
 We took picking one call's steps out of a batch for hard. Check values add up and each command names its call, so it takes ten lines.
 
 ## What remains
-An approval expires by the ledger's time, so it lasts longer while that is early. Operators must be able to act while the clocks are wrong.
+This left approvals out, so they lasted longer while the time was early: see [ledger-701](../bugs/ledger-701-an-approval-outlasts-its-term.md).

@@ -21,6 +21,7 @@ scripts![
     old_admin_ids_are_found_in_the_archive_after_a_site_is_lost,
     grave_acts_wait_for_an_approval_that_outlasts_a_site,
     operators_transfer_that_is_delayed_past_the_rule_is_barred,
+    approval_does_not_outlast_its_term_while_the_ledgers_time_is_early,
 ];
 
 fn old_admin_ids_are_found_in_the_archive_after_a_site_is_lost(world: &mut World) {
@@ -55,7 +56,7 @@ fn grave_acts_wait_for_an_approval_that_outlasts_a_site(world: &mut World) {
     let funding = Change::Fund(world.clients.workload.probe_account(P1), amount(5));
     let transfer = Call::Transfer(world.clients.workload.probe_transfer_between(P2, P1));
     let calls = [change(world, funding), transfer, change(world, Change::SetTwoPerson(false))];
-    let number = propose(world, &calls);
+    let number = propose(world, &calls, 86_400);
     let own = answer(world, signed("alice", ProposalStep::Approve(number)));
     let refusal = Reply::Proposal(ProposalAnswer::Refused(ProposalRefusal::OwnProposal).into());
     check!(own == refusal, "alice approves her own proposal: {own:?}");
@@ -95,9 +96,33 @@ fn operators_transfer_that_is_delayed_past_the_rule_is_barred(world: &mut World)
     world.expect("the call ends", |world| world.clients.reply(call).is_some());
     world.wait(100..=110);
     check!(world.decision(transfer.id).is_none(), "one operator has made {transfer:?}");
+    turn_off(world);
+}
+
+/// The approval ends while site B restarts, and the ledger goes by that site's time.
+fn approval_does_not_outlast_its_term_while_the_ledgers_time_is_early(world: &mut World) {
+    world.quiesce();
+    turn_on(world);
+    let transfers = [(); 2].map(|()| world.clients.workload.probe_transfer_between(P2, P1));
+    let [brief, lasting] = transfers.map(Call::Transfer);
+    approve_for(world, &brief, 13);
+    approve_for(world, &lasting, 86_400);
+    super::payments::restart_site_b_with_slow_clocks(world);
+    let call = world.call(A1.id(), Caller::Operator, brief.clone());
+    world.expect("the call ends", |world| world.clients.reply(call).is_some());
+    let reply = world.clients.reply(call);
+    check!(matches!(reply, Some(Reply::Retry(_))), "an act after its approval gets {reply:?}");
+    let reply = answer(world, lasting);
+    check!(matches!(reply, Reply::Decided { .. }), "an act within its approval gets {reply:?}");
+    (B & world.setup.nodes).iter().for_each(|node| world.set_wall_clock(node, 0, 100));
+    let reply = answer(world, brief);
+    check!(matches!(reply, Reply::NeedsApproval(_)), "with right clocks, it gets {reply:?}");
+    turn_off(world);
+}
+
+fn turn_off(world: &mut World) {
     let off = change(world, Change::SetTwoPerson(false));
-    let number = propose(world, std::slice::from_ref(&off));
-    answer(world, signed("bob", ProposalStep::Approve(number)));
+    approve_for(world, &off, 86_400);
     answer(world, off);
     world.resume();
 }
@@ -107,9 +132,14 @@ fn turn_on(world: &mut World) {
     answer(world, on);
 }
 
-fn propose(world: &mut World, calls: &[Call]) -> u64 {
+fn approve_for(world: &mut World, call: &Call, seconds: u32) {
+    let number = propose(world, std::slice::from_ref(call), seconds);
+    answer(world, signed("bob", ProposalStep::Approve(number)));
+}
+
+fn propose(world: &mut World, calls: &[Call], seconds: u32) -> u64 {
     let acts = Arc::new(calls.iter().flat_map(Call::acts).collect());
-    match answer(world, signed("alice", ProposalStep::Propose { acts, seconds: 86_400 })) {
+    match answer(world, signed("alice", ProposalStep::Propose { acts, seconds })) {
         Reply::Proposal(ref answer) if let ProposalAnswer::One(it) = &**answer => it.number,
         other => fail!(Unsafe, "a proposal gets {other:?}"),
     }

@@ -354,7 +354,7 @@ fn gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass(world: &mut 
 }
 
 /// The ledger is idle for long enough that site B's time is not behind its own.
-fn restart_site_b_with_slow_clocks(world: &mut World) {
+pub(super) fn restart_site_b_with_slow_clocks(world: &mut World) {
     world.wait(6_500..=6_600);
     world.kill(B);
     (B & world.setup.nodes).iter().for_each(|node| world.set_wall_clock(node, -6_000, 100));

@@ -8,10 +8,13 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{Attribution, AuditLog, CallRef, Command, Cover, Mandate, PartitionId, Voter};
+use ledger::{
+    Approval, Attribution, AuditLog, CallRef, Command, Cover, Mandate, PartitionId, Voter,
+};
 use service::{Call, Caller, Credential, Reply, RetryReason};
 
 use super::task::Task;
+use crate::Sealed;
 use crate::message::{Query, Response};
 use crate::outbox::Outbox;
 
@@ -19,7 +22,7 @@ pub(super) struct OperatorTask {
     pub task: Task,
     call: Call,
     /// Its origin is filled in when it is logged.
-    mandate: Mandate,
+    mandate: Sealed<Mandate>,
     seeks_approval: bool,
     /// While it does, the places of the acts that it asks about.
     unanswered: Vec<usize>,
@@ -31,7 +34,7 @@ pub(super) struct OperatorTask {
 impl OperatorTask {
     pub fn new(task: Task, call: Call, attribution: Attribution, credential: Credential) -> Self {
         let (origin, is_grave) = (CallRef(0), call.is_grave());
-        let mandate = Mandate { origin, attribution, is_grave, approval: None, round: 0 };
+        let mandate = Mandate { origin, attribution, is_grave, approval: None, round: 0 }.into();
         let (unanswered, revoked) = Default::default();
         Self { task, call, mandate, seeks_approval: false, unanswered, credential, revoked }
     }
@@ -53,7 +56,7 @@ impl OperatorTask {
     }
 
     fn mandate(&self, origin: CallRef) -> Command {
-        Command::Mandate(Mandate { origin, ..self.mandate }.into())
+        Command::Mandate(Mandate { origin, ..*self.mandate }.into())
     }
 
     /// Returns the reply to the caller, if this response completes the call.
@@ -65,7 +68,8 @@ impl OperatorTask {
     ) -> Option<Reply> {
         match response {
             Response::NeedsApproval(round) if round == self.mandate.round => {
-                self.mandate.round = round.checked_add(1)?;
+                let next = round.checked_add(1)?;
+                self.mandate.change(|it| it.round = next);
                 self.seeks_approval = true;
                 self.unanswered = match &self.task {
                     Task::Transfer(chain) => chain.unanswered_places(),
@@ -78,9 +82,12 @@ impl OperatorTask {
                 return Some(self.refuse());
             }
             Response::Approval { found: None, .. } if self.seeks_approval => {
-                (self.mandate.approval, self.seeks_approval) = (None, false);
+                self.end_search(None);
             }
             Response::Approval { found: Some(cover), .. } if self.seeks_approval => {
+                if outbox.doubt.is_some_and(|it| it.may_have_reached(cover.approval.expires)) {
+                    return Some(self.task.give_up(RetryReason::ClocksInDoubt));
+                }
                 self.take(*cover)?
             }
             _ if self.seeks_approval => return None,
@@ -108,8 +115,13 @@ impl OperatorTask {
         {
             chain.cut_at(uncovered);
         }
-        (self.mandate.approval, self.seeks_approval) = (Some(approval), false);
+        self.end_search(Some(approval));
         Some(())
+    }
+
+    fn end_search(&mut self, approval: Option<Approval>) {
+        self.mandate.change(|it| it.approval = approval);
+        self.seeks_approval = false;
     }
 
     /// A chain keeps the answers of those transfers that had been decided before.
