@@ -37,7 +37,20 @@ A reply now stays sealed until the API encodes it, and so does each transfer and
 are sealed whole between two responses, flags included. A chain is not, since hashing it for each response would take a time that grows with its square, so it seals its caller and its permission.
 The tests are `a_transfer_that_has_changed_while_it_waited_for_its_turn_is_not_started` and `a_page_whose_cursor_has_changed_while_it_waited_is_not_given`. Speed was not measured.
 
-**What is left.** These have no check value: the bytes before parsing and after encoding, a value while a thread computes with it, and bookkeeping such as a reply's tag, a chain's indexes and a scan that waits for the disk. The comparison with a limit is made once.
+Who has asked, and where the reply goes, are now covered too: the caller on its way to the gateway and while its call waits, an operator's mandate, a reply's tag, and the slot of its responder.
+The tests are `a_call_whose_caller_has_changed_while_it_waited_does_not_go_on` and `no_flipped_bit_in_a_calls_id_sends_its_reply_to_another_caller`.
+
+**What is left.** A request and its answer pass through these without a check value.
+
+| Where | What a flip can do | Why it is open |
+|---|---|---|
+| The bytes between TLS and the parser, and between the encoder and TLS | Move the wrong money, or change an answer | No fix is possible, as below |
+| A value while a thread computes with it, and the one comparison with a limit | Give a wrong answer before the node halts | No fix is possible on one node |
+| A connection's caller and stream numbers, pointers, and the program's own code | Act for another member, or misdirect a reply | Much of it is in libraries |
+| A chain's indexes, a call's flags such as whether it has logged, and the copy of an operator's call that finds its approval | Give a refusal in place of an unknown outcome, or find the wrong approval | Not built. Most change with each response |
+| The call that a transfer's command names | Set `replayed` wrongly, or part an operator's transfer from its mandate | Not built. Its check value travels between nodes, so it needs a new protocol |
+| A scan that waits for the disk | Read the wrong page | Not built |
+
 We did not have a second node confirm each answer, which would add a hop to every call. Not even that would close the gap.
 A member that sends the amount 3, and one that sends 1 whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.
 Only a client that signed its requests and asked two nodes could tell.

@@ -112,7 +112,7 @@ impl ExecutionLoop {
 
     fn take(&mut self, work: Work, now: Time) {
         match work {
-            Work::Calls(caller, calls) => self.take_calls(caller, calls, now),
+            Work::Calls(caller, calls) => self.take_calls(caller.open(), calls, now),
             Work::Batch(batch) => self.stage.take(now, batch),
             Work::Input(input) => self.stage.step(now, input),
             Work::SnapshotWanted(partition, reply) => {
@@ -138,7 +138,7 @@ impl ExecutionLoop {
                 responder.send(Reply::MachinesRefused(refusal.to_string().into()));
                 continue;
             }
-            let id = CallId(self.responders.insert(responder) as u64);
+            let id = call_in(self.responders.insert(responder));
             self.stage.step(now, Input::Call(id, caller, call, check));
         }
     }
@@ -152,7 +152,7 @@ impl ExecutionLoop {
             return;
         }
         let revoked = self.responders.iter().filter(|(_, it)| policy.is_revoked(it.serial()));
-        let calls: Vec<_> = revoked.map(|(id, _)| CallId(id as u64)).collect();
+        let calls: Vec<_> = revoked.map(|(id, _)| call_in(id)).collect();
         if !calls.is_empty() {
             self.stage.step(now, Input::Abandon(calls));
         }
@@ -204,7 +204,7 @@ impl ExecutionLoop {
                     } else if self.superseded.is_some() {
                         reply = Reply::Retry(RetryReason::OutcomeUnknown).into();
                     }
-                    replies.push((self.responders.remove(id.0 as usize), reply));
+                    replies.push((self.responders.remove(slot_of(id)), reply));
                 }
                 Effect::Send(..) => unreachable!("execution sends by way of replication"),
                 Effect::Disk(Job::LookUp(mut lookups)) => {
@@ -238,4 +238,29 @@ pub(crate) fn halt(
          \"When a node halts\" in docs/runbook.md",
         partition.0
     ))
+}
+
+/// A call's ID has its responder's slot twice, so that a flipped bit sends no reply to another caller.
+fn call_in(slot: usize) -> CallId {
+    CallId((slot as u64) << 32 | slot as u64)
+}
+
+fn slot_of(id: CallId) -> usize {
+    let slot = id.0 as u32 as usize;
+    assert!(id == call_in(slot), "this node's memory is corrupt");
+    slot
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_in_a_calls_id_sends_its_reply_to_another_caller() {
+        assert_eq!(slot_of(call_in(5)), 5);
+        for bit in 0..64 {
+            let corrupt = CallId(call_in(5).0 ^ 1 << bit);
+            assert!(std::panic::catch_unwind(|| slot_of(corrupt)).is_err(), "bit {bit}");
+        }
+    }
 }

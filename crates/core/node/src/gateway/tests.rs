@@ -88,6 +88,15 @@ fn a_logged_opening_that_is_given_up_has_an_unknown_outcome() {
 }
 
 #[test]
+#[should_panic(expected = "this node's memory is corrupt")]
+fn a_call_whose_caller_has_changed_while_it_waited_does_not_go_on() {
+    let Fixture { mut gateway, mut outbox, .. } = Fixture::with_calls(1, LEADER);
+    let origin = gateway.calls.oldest();
+    *gateway.calls.get(origin).unwrap().caller.corrupt() = Caller::Member(7.try_into().unwrap());
+    gateway.on_response(origin, Response::Rules(Rules::V1), &mut outbox);
+}
+
+#[test]
 fn a_caller_whose_queue_stands_is_refused_at_once_and_another_is_not() {
     let mut fixture = Fixture::with_calls(10, LEADER);
     let mut is_refused_after = |wait: Time, caller| {

@@ -48,14 +48,14 @@ pub(super) async fn run(
     {
         running -= collected.len();
         for Answer { tag, reply, .. } in collected.drain(..) {
-            if let Some((next, step)) = waiting.remove(&tag).map(Sealed::open)
+            if let Some((next, step)) = waiting.remove(&*tag).map(Sealed::open)
                 && !matches!(*reply, Reply::Retry(_))
                 && Instant::now() < last_start
             {
                 results[next as usize] = Ok(Reply::Retry(RetryReason::OutcomeUnknown).into());
                 ready.push((next, PaymentCall::Begin(step).into()));
             }
-            results[tag as usize] = Ok(reply);
+            results[*tag as usize] = Ok(reply);
         }
         running += ready.len();
         session.submit(ready.drain(..), &sender);

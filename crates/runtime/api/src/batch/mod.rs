@@ -88,7 +88,7 @@ async fn run_in_order(
         && timeout(REPLY_TIMEOUT, answers.recv_many(&mut collected, BATCH_MAX)).await.is_ok()
     {
         let is_resent = collected.iter().any(|answer: &Answer| repeats_a_decision(&answer.reply));
-        collected.drain(..).for_each(|it| schedule.finish(it.tag as usize, it.reply.open()));
+        collected.drain(..).for_each(|it| schedule.finish(*it.tag as usize, it.reply.open()));
         // If a resent batch spent its time on replays, one after another, it might never get further.
         if may_look_up && is_resent && schedule.steps_left() >= STEPS_WORTH_A_LOOKUP {
             may_look_up = false;

@@ -54,7 +54,7 @@ async fn call_at_once(session: &Session, calls: Vec<Option<Call>>) -> Vec<Option
     session.submit((0..).zip(calls).filter_map(|(tag, call)| Some((tag, call?))), &sender);
     drop(sender);
     while let Ok(Some(answer)) = timeout(REPLY_TIMEOUT, answers.recv()).await {
-        replies[answer.tag as usize] = Some(answer.reply);
+        replies[*answer.tag as usize] = Some(answer.reply);
     }
     replies
 }

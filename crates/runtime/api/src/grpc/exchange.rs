@@ -185,7 +185,7 @@ impl Exchange {
             && let Some(answer) = self.answers.pop_front()
         {
             let reply = proto::Reply {
-                tag: answer.tag,
+                tag: *answer.tag,
                 kind: Some(wire::encode_reply(answer.reply.open())),
             };
             bytes += reply.encoded_len();
