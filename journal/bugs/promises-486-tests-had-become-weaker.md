@@ -36,5 +36,5 @@ A node that is sidelined while the disks are full must return and then answer, l
 ## Not done
 - **The cause of one failure of `a_time_ordered_id_that_has_left_the_disks_is_not_decided_again` is not known,** because its output was not kept. Its drill passed 18 of 18 runs on a busy machine:
   six plain, four on two cores, two on one core, and six with nodes frozen for over a second. On one core, its wait of 60 s for a deletion took about 40. That wait is the suspect, and now prints what the status waits for.
-- `bench` still passes however slow it is, and `drill upgrade` still times the switch at the node. Some safety rules still have no test of their own.
+- `bench` still passes however slow it is. Some safety rules still have no test of their own.
 - Rolling upgrades and rollback (O8) are still withdrawn. The list of promises marks that as broken.

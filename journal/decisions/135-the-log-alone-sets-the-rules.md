@@ -31,5 +31,5 @@ let a recovery keep it, lose it, and cut off an entry that has survived. The sim
 `a_restore_has_the_rules_of_its_backup` does the same on real processes. No real release knows rules 1 alone and speaks protocol 15, so the test of that refusal alters the byte in a handshake.
 
 ## How long the switch takes
-`meridian drill upgrade` first timed the whole request from the command, with its TLS handshake. That took 92 and 90 ms in two runs, which missed the target of 50. It judges the time at the node instead,
-from the request's arrival until the rules are in force there, and also reports the command's whole time. One run gave 18 ms and 227 ms. All three used a dev build at 1,000 transfers a second, on 32 cores with a load average of up to 90.
+`meridian drill upgrade` first timed the whole request from the command, with its TLS handshake. That took 92 and 90 ms in two runs, which missed the target of 50. Until [promises-702](../bugs/promises-702-the-remaining-weakened-tests.md), it judged the time at the node instead,
+from the request's arrival until the rules are in force there, and also reported the command's whole time. One run gave 18 ms and 227 ms. All three used a dev build at 1,000 transfers a second, on 32 cores with a load average of up to 90.

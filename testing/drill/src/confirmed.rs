@@ -90,6 +90,7 @@ pub(crate) fn expire_at_once(run: &mut Run, count: u64) -> Result<()> {
         }
         wait = 2 * (run.now() - began);
         run.mark("the holds were granted too slowly to be open at once, so others follow");
+        run.require(|_| Some(format!("granting the holds fell over {EXPIRY_MARGIN:?} behind")));
         await_end_of_holds(&mut run.testbed)?;
     };
     // A few payers may be at their limits.

@@ -28,9 +28,9 @@ pub struct UpgradeFigures {
     /// From the signal that stops the earlier release until every node reports normal service.
     pub stop_s: f64,
     pub migrate_s: f64,
-    /// From the request's arrival at a node until the new rules are in force there.
+    /// From when `meridian upgrade` connects until a node has confirmed the new rules.
     pub switch_ms: u64,
-    /// The whole of `meridian upgrade`, with the start of its process and its TLS handshake.
+    /// The whole of `meridian upgrade`, with the start of its process.
     pub upgrade_command_ms: u64,
 }
 
@@ -83,7 +83,7 @@ fn script(run: &mut Run, figures: &mut UpgradeFigures) -> Result<()> {
     figures.upgrade_command_ms = (run.now() - switched_at).as_millis() as u64;
     let report: Value = serde_json::from_slice(&output.stdout)?;
     ensure!(report["switched"] == true, "`meridian upgrade` switched nothing: {report}");
-    figures.switch_ms = report["ms"].as_u64().context("`meridian upgrade` gave no time")?;
+    figures.switch_ms = report["request_ms"].as_u64().context("`meridian upgrade` gave no time")?;
     run.wait(phase);
     run.require_pace(switched_at..run.now());
     Ok(())

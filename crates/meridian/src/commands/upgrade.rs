@@ -1,6 +1,6 @@
 //! `meridian upgrade`
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::{UpgradeError, Upgraded};
 use ledger::Rules;
@@ -35,6 +35,7 @@ pub struct Args {
 pub fn run(Args { cluster, timeout }: Args) -> anyhow::Result<Report> {
     let (cluster, timeout) =
         (cluster.load_for(service::Role::Cluster)?, Duration::from_secs(timeout.into()));
+    let started = Instant::now();
     match block_on(client::upgrade(&cluster, Rules::NEWEST, timeout))? {
         Ok(Upgraded { rules, before, ms }) => {
             let switched = before != Some(rules);
@@ -42,7 +43,10 @@ pub fn run(Args { cluster, timeout }: Args) -> anyhow::Result<Report> {
                 true => format!("Rules {rules} are in force. The switch took {ms} ms."),
                 false => format!("Rules {rules} are in force already."),
             };
-            Ok(Report::new(&json!({ "rules": rules, "switched": switched, "ms": ms }), text))
+            let request_ms = started.elapsed().as_millis() as u64;
+            let json =
+                json!({ "rules": rules, "switched": switched, "ms": ms, "request_ms": request_ms });
+            Ok(Report::new(&json, text))
         }
         Err(refusal @ UpgradeError::Refused(..)) => {
             let message = refusal.to_string();

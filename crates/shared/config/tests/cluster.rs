@@ -198,6 +198,8 @@ fn a_bad_layout_is_explained_before_anything_is_written() {
     refused("two nodes are named a2", |plans| plans[0].name = "a2".into());
     refused("cannot name a node", |plans| plans[0].name = "../a1".into());
     refused("write HOST:PORT", |plans| plans[0].api = "10.0.0.1".into());
+    refused("write HOST:PORT", |plans| plans[0].peer = "nowhere".into());
+    refused("write HOST:PORT", |plans| plans[0].peer = "x:99999".into());
     refused("write HOST:PORT", |plans| plans[0].api = "fd00::1:7400".into());
     refused("used twice", |plans| plans[0].peer = plans[1].api.clone());
 }
@@ -223,6 +225,12 @@ fn a_clock_that_jumps_out_of_the_nodes_own_validity_closes_no_link_and_prevents_
         DAYS_AHEAD.store(days, Ordering::Relaxed);
         let (right, time) = (time::OffsetDateTime::now_utc(), clock.now());
         assert_eq!((time - right + time::Duration::HOUR).whole_days(), believed);
+        let pause = std::time::Duration::from_millis(20);
+        std::thread::sleep(pause);
+        assert!(
+            clock.now() >= time + pause,
+            "a clock that stands still lets no certificate expire"
+        );
         assert!(handshake(dialler.clone(), a2.server_name(), host.clone()).is_some());
     }
 }

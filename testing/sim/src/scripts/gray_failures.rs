@@ -58,6 +58,7 @@ scripts![
     two_cuts_inside_a_large_lone_site_cost_a_short_pause: ProductionRoles & FiveMachines,
     drained_site_is_not_left_to_serve_alone,
     sidelined_node_serves_when_it_is_needed,
+    power_fails_while_a_node_is_sidelined,
     slow_witness_removes_nothing,
     stalls_that_all_share_remove_nothing,
     site_votes_again_over_a_link_that_has_become_longer,
@@ -506,6 +507,14 @@ fn drained_site_is_not_left_to_serve_alone(world: &mut World) {
     check!(world.grant(W).number == 0, "site B has the grant, although {drained} are drained");
     world.drain(Nodes::default());
     world.expect("site B serves alone", |world| world.holder() == Some(Site::B));
+}
+
+/// The tests of a power loss on real processes first wait until no node is.
+fn power_fails_while_a_node_is_sidelined(world: &mut World) {
+    world.slow_disks(A1, ms(40));
+    world.reach("a1 is sidelined", |world| world.sidelined() == A1);
+    world.wait(0..=1_500);
+    super::power_losses::power_fails_and_any_one_node_stays_down(world);
 }
 
 fn sidelined_node_serves_when_it_is_needed(world: &mut World) {
