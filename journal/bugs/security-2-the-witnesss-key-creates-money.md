@@ -25,7 +25,7 @@ Apart from ledger messages and requests for a state transfer, the witness was be
 - `the_witnesss_key_can_neither_retire_a_node_nor_change_the_policy` speaks the peer protocol. It failed with each of three checks removed: of the
   introduction, of the heartbeat's topology, and of the policy.
 - `the_witness_carries_the_policy_and_the_topology_to_the_other_site_even_after_a_restart` failed when the witness did not store the statements.
-- No test covers that a backup ignores the witness's policy.
+- `a_backup_has_the_data_nodes_revocations_and_not_the_witnesss` covers a backup.
 
 The reproduction still connects, and its cases `append`, `retire` and `policy` change nothing. Its packets had to be adapted to the new protocol.
 With a data node's key in place of the witness's, all three attacks succeed, so the forgeries are well formed.

@@ -88,13 +88,13 @@ fn read_note(path: &Path) -> Option<(u64, Vec<u8>)> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use config::{Cluster, NodePlan, Site};
     use ledger::{ArchiveBatch, Record};
 
     use super::*;
 
-    fn signer_of_a_new_cluster(dir: &Path) -> DocumentSigner {
+    pub(crate) fn new_cluster(dir: &Path) -> Cluster {
         let plan = |name: &str| NodePlan {
             name: name.into(),
             site: name[..1].parse().unwrap_or(Site::Witness),
@@ -102,8 +102,11 @@ mod tests {
             peer: format!("{name}:7401"),
         };
         let plans = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"].map(plan).into();
-        let cluster = Cluster::create(&dir.join("cluster.json"), 1.try_into().unwrap(), plans);
-        DocumentSigner::load(&cluster.unwrap().operator).unwrap()
+        Cluster::create(&dir.join("cluster.json"), 1.try_into().unwrap(), plans).unwrap()
+    }
+
+    fn signer_of_a_new_cluster(dir: &Path) -> DocumentSigner {
+        DocumentSigner::load(&new_cluster(dir).operator).unwrap()
     }
 
     #[test]

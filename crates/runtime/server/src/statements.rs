@@ -173,13 +173,13 @@ pub(crate) fn inherit(
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use config::{Amendment, Eviction, NodePlan, Serial, Stamp};
 
     use super::*;
 
     /// A ledger, and the one that is recovered from it.
-    fn two_ledgers(dir: &Path) -> [Cluster; 2] {
+    pub(crate) fn two_ledgers(dir: &Path) -> [Cluster; 2] {
         let plan = |name: &str| NodePlan {
             name: name.into(),
             site: name[..1].parse().unwrap_or(Site::Witness),
