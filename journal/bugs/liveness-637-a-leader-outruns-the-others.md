@@ -1,12 +1,17 @@
-# liveness-637: A leader that holds every partition outruns the other machines
+# liveness-637: A leader that holds every partition outran the other machines
 
-**Status:** Open. No fix was tried. The ledger serves, and no check of safety failed.
+**Status:** Fixed.
 
-**Found by:** The simulator, at seed 1530. We do not know whether earlier releases have it.
+**Found by:** The simulator, at seed 1530.
 
 **How it showed.** After the faults had ended, the status stayed `degraded` for 100 s. Nine of ten data nodes executed about 38 epochs, or 177 ms, behind a5.
 
-**Cause, inferred from the last state.** Changes of machines had left a5 with all three partitions, so it executes without any message. It leads partition 0, and paces new epochs by its own execution.
-The others need round trips for each epoch, and never make up the lag. A leader could also wait while it is far ahead of its confirmations.
+**Cause.** Changes of machines had left a5 alone with all three partitions, so it executed without any message, and paced new epochs by its own execution.
+The others believe a message only once a second machine has sent it, so each of their epochs needed hops, and they never made up the lag. With three such machines the lag did not arise.
 
-**Test.** `known_issues_a_leader_that_holds_every_partition_does_not_outrun_the_others` runs that seed, and is expected to fail. The test of random faults runs the other 6,399.
+**Fix.** While it is the only working machine with every partition, and two of its epochs await a peer's confirmation, a leader starts one epoch a tick. It does not stop, so silent peers cost no service.
+A first try allowed eight epochs. That left a lag of 57 ms, and the status stayed `degraded`.
+
+**Tests.** `leader_that_holds_every_partition_does_not_outrun_the_others` failed at six of six seeds without the fix. Seed 1530 is among the random faults again. It was not run on a lab.
+
+**Cost.** Nothing with three machines in each site. Where the rule applies, a call can wait up to 10 ms longer for its epoch.

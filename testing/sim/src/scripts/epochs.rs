@@ -10,13 +10,14 @@ use replication::simulation::{Body, PacketKind};
 use service::{Call, Caller, Cursor, Reply, StatementQuery};
 
 use super::helpers::{P0, P1, P2, append};
+use super::machines::make_change;
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::FOR_EVER;
 use crate::invariants::Reference;
 use crate::lifecycle::IDLE_BYTES_MAX;
-use crate::network::Envelope;
+use crate::network::{Envelope, Link};
 use crate::nodes::*;
 use crate::world::World;
 
@@ -47,6 +48,7 @@ scripts![
     receipts_catch_up_although_entries_have_little_room,
     leaders_do_not_race_each_other_with_receipts,
     commands_are_logged_although_stability_always_trails_by_the_bound,
+    leader_that_holds_every_partition_does_not_outrun_the_others: RotatingRoles,
 ];
 
 /// Has the leader of the credit's partition `to` answer a transfer, and kills it.
@@ -584,4 +586,29 @@ fn second_read_in_a_row_needs_every_partition(world: &mut World) {
     let second = world.read(gateway);
     world.wait_about_a_second();
     check!(!world.is_answered(second), "two reads were answered while partition 1 was stalled");
+}
+
+/// The leader executes in memory. The others need hops for each epoch, which take longer than a commit.
+fn leader_that_holds_every_partition_does_not_outrun_the_others(world: &mut World) {
+    while let Some(addition) = world.addition() {
+        make_change(world, &addition);
+        world.await_that("the machine has its replicas", World::is_normal);
+    }
+    let whole = world.partitions().fold(DATA, |whole, it| whole & world.replicas_of(it));
+    let leader = whole.those(|node| world.partitions().any(|it| world.leader(it) == Some(node)));
+    world.require("one leader holds every partition", leader.count() == 1);
+    world.kill(whole - leader);
+    let others = DATA - whole;
+    world.disturb(others, others, Link { detour: ms(3), ..Link::default() });
+    world.wait_about_a_second();
+    world.setup.request_gap = ms(2);
+    world.start_load();
+    world.wait_about_a_second();
+    let finished = |world: &World, nodes: Nodes| {
+        let replicas = (nodes & world.replicas_of(P0)).iter();
+        replicas.filter_map(|it| Some(world.node(it)?.executor(P0)?.partition().epoch())).max()
+    };
+    let at_the_leader = finished(world, leader);
+    world.wait(30..=30);
+    check!(finished(world, others) >= at_the_leader, "the others are over 30 ms behind");
 }

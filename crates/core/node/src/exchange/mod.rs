@@ -140,6 +140,8 @@ impl Exchange {
             }
         }
         self.comparison.tick(replicas, outbox.now);
+        let may_outrun = is_the_only_whole_machine(outbox.me, replicator);
+        replicas.values_mut().for_each(|replica| replica.may_outrun_its_peers = may_outrun);
         let changed = self.choose_nearest(replicas, replicator, outbox);
         self.send_progress(replicas, replicator, clocks, tuning, outbox);
         changed
@@ -246,4 +248,15 @@ impl Exchange {
             }
         }
     }
+}
+
+/// Whether this node holds every partition, while each other working one lacks some. The others believe a
+/// message only if two machines have sent it, so each of their epochs needs hops, however far ahead this one is.
+fn is_the_only_whole_machine(me: NodeId, replicator: &ReplicatorProxy) -> bool {
+    let topology = replicator.topology();
+    let others = topology.sharing_a_group(me).without(me).without(topology.witness());
+    let is_whole = |node| topology.groups().all(|it| topology.group_config(it).all().has(node));
+    let is_working = |node| topology.groups().all(|it| replicator.is_caught_up(node, it));
+    let whole = others.those(is_whole);
+    is_whole(me) && whole != others && whole.those(is_working).is_empty()
 }
