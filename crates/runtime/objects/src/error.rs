@@ -1,5 +1,7 @@
 //! What can go wrong with one store, and with a call that uses them all.
 
+use std::io;
+
 use crate::Name;
 
 /// A store's words go to every peer and to the operators' terminals, so they become one line of this length.
@@ -51,9 +53,18 @@ impl From<object_store::Error> for Fault {
                 Self::Missing
             }
             denied @ object_store::Error::PermissionDenied { .. } => Self::Refused(line(&denied)),
+            denied if is_denied(&denied) => Self::Refused(line(&denied)),
             other => Self::failed(&other),
         }
     }
+}
+
+/// The library has no error of its own for a file that may not be opened.
+fn is_denied(error: &(dyn std::error::Error + 'static)) -> bool {
+    let causes = std::iter::successors(Some(error), |it| it.source());
+    causes
+        .filter_map(|it| it.downcast_ref::<io::Error>())
+        .any(|it| it.kind() == io::ErrorKind::PermissionDenied)
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]

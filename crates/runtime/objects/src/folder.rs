@@ -4,12 +4,15 @@
 //! Invariant: an object has its name only once its bytes are durable.
 
 use std::io::{self, ErrorKind::AlreadyExists, Write};
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::time::Duration;
 
 use fs_err::File;
 use object_store::PutMode;
-use rustix::fs::{Advice, AtFlags, Gid, Mode, OFlags, Uid, fadvise, fchmod, fchown, open, statat};
+use rustix::fs::{Advice, Mode, OFlags, fadvise, open};
+
+use crate::access;
 
 /// An object then takes about a fifth of a second. At 250,000 transfers a second, one is due every 0.7.
 const STEP_LEN: usize = 256 << 10;
@@ -21,11 +24,14 @@ pub fn put(folder: &Path, name: &str, bytes: &[u8], mode: PutMode) -> io::Result
     for (end, _) in name.match_indices('/') {
         let directory = folder.join(&name[..end]);
         if unless_it_exists(fs_err::create_dir(&directory))?.is_some() {
-            // Some mounts have no owners, and only root can give a directory away.
-            let _ = inherit_access(&directory);
+            let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            if let Ok(directory) = open(&directory, flags, Mode::empty()) {
+                access::inherit(directory.as_fd(), folder, access::OF_DIRECTORY);
+            }
         }
     }
     let (mut draft, path) = (create_draft(folder, name)?, folder.join(name));
+    access::inherit(draft.file().as_fd(), folder, access::OF_OBJECT);
     let named = write_in_steps(&mut draft, bytes).and_then(|()| match mode {
         PutMode::Overwrite => fs_err::rename(draft.path(), path).map(Some),
         _ => unless_it_exists(fs_err::hard_link(draft.path(), path)),
@@ -36,18 +42,6 @@ pub fn put(folder: &Path, name: &str, bytes: &[u8], mode: PutMode) -> io::Result
     }
     let is_new = named?.is_some();
     sync(folder, name).map(|()| is_new)
-}
-
-/// Gives a new directory its parent's mode, group and owner. A restore makes it as the operator, and the nodes
-/// go on writing there.
-fn inherit_access(directory: &Path) -> rustix::io::Result<()> {
-    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let directory = open(directory, flags, Mode::empty())?;
-    let parent = statat(&directory, "..", AtFlags::empty())?;
-    let _ = fchown(&directory, None, Some(Gid::from_raw(parent.st_gid)));
-    // Only root can give it away. Otherwise the parent's owner must still be able to read the objects.
-    let is_owners = fchown(&directory, Some(Uid::from_raw(parent.st_uid)), None).is_ok();
-    fchmod(&directory, Mode::from_raw_mode(parent.st_mode | if is_owners { 0 } else { 0o755 }))
 }
 
 /// Makes an object durable, with every directory above it. Whoever created one may have been killed before

@@ -17,6 +17,7 @@
 //! | `backend` | One store: its requests, their deadlines, and its label |
 //! | `stores` | All of them together: reads, uploads, inspections and repairs |
 
+mod access;
 mod backend;
 mod error;
 mod folder;

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use crate::contract::Pair;
 use crate::{BRIEF, PATIENT, SERIES, assert_says, segment, stores};
 
-fn folder(name: &str, path: &Path) -> Backend {
+pub fn folder(name: &str, path: &Path) -> Backend {
     Backend::open(name, Location::Folder(path.into())).unwrap()
 }
 
@@ -129,4 +129,6 @@ fn a_new_directory_is_open_to_whoever_can_write_to_the_folder() {
     let access = |it: &Path| fs::metadata(it).map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
     let object = a.join(SERIES.name(1).to_string());
     assert_eq!(access(object.parent().unwrap()), access(&a));
+    // The operator's umask must not hide the object either.
+    assert_eq!(access(&object), (access(&a).0, access(&a).1, 0o100_640));
 }

@@ -1,0 +1,57 @@
+//! Keeps what is made in a folder open to the folder's owner and group. A restore writes there as the
+//! operator, and the nodes must go on reading and writing as themselves.
+
+use std::os::fd::BorrowedFd;
+use std::path::Path;
+
+use rustix::fs::{Gid, Mode, Uid, XattrFlags, fchmod, fchown, fsetxattr, fstat, stat};
+
+/// The bits of the folder's mode that are inherited.
+pub const OF_DIRECTORY: u32 = 0o3777;
+pub const OF_OBJECT: u32 = 0o644;
+const SET_GROUP_ID: u32 = 0o2000;
+
+/// Does what the user and the mount allow. Some mounts have no owners, and only root can give a file away.
+pub fn inherit(new: BorrowedFd, folder: &Path, bits: u32) {
+    let (Ok(folder), Ok(made)) = (stat(folder), fstat(new)) else { return };
+    let (uid, gid, mode) = (folder.st_uid, folder.st_gid, (folder.st_mode | 0o700) & bits);
+    // A hardened service may not set the bit for the group's ID.
+    let set_mode = |mode: u32| {
+        let _ = fchmod(new, Mode::from_raw_mode(mode))
+            .or_else(|_| fchmod(new, Mode::from_raw_mode(mode & !SET_GROUP_ID)));
+    };
+    let has_group = made.st_gid == gid || fchown(new, None, Some(Gid::from_raw(gid))).is_ok();
+    let has_owner =
+        made.st_uid == uid || uid == 0 || fchown(new, Some(Uid::from_raw(uid)), None).is_ok();
+    let [owner, group, other] = [6, 3, 0].map(|shift| mode >> shift & 0o7);
+    let own_group = if has_group { group } else { other };
+    let mode = mode & !0o070 | own_group << 3;
+    set_mode(mode);
+    if has_owner && has_group {
+        return;
+    }
+    let acl = acl([owner, own_group, other], (uid, owner), (gid, group));
+    if fsetxattr(new, "system.posix_acl_access", &acl, XattrFlags::empty()).is_err() {
+        // They count as others here. Those may write only if the folder itself lets no others in.
+        let lacking = if has_owner { group } else { owner };
+        let is_closed = folder.st_mode & 0o001 == 0;
+        set_mode(mode | if is_closed { lacking } else { lacking & 0o5 });
+    }
+}
+
+/// A POSIX access list as Linux takes it: the mode's three parts, and one more user and group.
+fn acl([owner, own_group, other]: [u32; 3], user: (u32, u32), group: (u32, u32)) -> Vec<u8> {
+    const VERSION: u32 = 2;
+    const NOBODY: u32 = u32::MAX;
+    let mask = own_group | user.1 | group.1;
+    let entries =
+        [(NOBODY, owner), user, (NOBODY, own_group), group, (NOBODY, mask), (NOBODY, other)];
+    let mut bytes = Vec::from(VERSION.to_le_bytes());
+    // In this order, the entries' tags are the powers of two.
+    for (place, (id, permissions)) in entries.into_iter().enumerate() {
+        bytes.extend((1_u16 << place).to_le_bytes());
+        bytes.extend((permissions as u16).to_le_bytes());
+        bytes.extend(id.to_le_bytes());
+    }
+    bytes
+}
