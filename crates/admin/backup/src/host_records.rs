@@ -12,7 +12,7 @@ use ledger::Epoch;
 use service::Status;
 use uuid::Uuid;
 
-use crate::Checked;
+use crate::Manifest;
 
 const BACKUP: [&str; 2] = ["last-backup-", ".epoch"];
 const LOSS: [&str; 2] = ["loss-", ".since"];
@@ -34,9 +34,9 @@ pub fn record_backup(cluster: &Cluster, cut: Epoch) -> Result<()> {
 }
 
 /// Whether this host has taken a later backup than this one, of any ledger.
-pub fn has_later_backup(cluster: &Cluster, backup: &Checked) -> Result<bool> {
+pub fn has_later_backup(cluster: &Cluster, backup: &Manifest, cut: Epoch) -> Result<bool> {
     let Some(ledger) = ledgers(cluster, BACKUP)?.into_iter().max() else { return Ok(false) };
-    Ok((backup.manifest.cluster, backup.cut()) < (ledger, last_cut(cluster, ledger)?))
+    Ok((backup.cluster, cut) < (ledger, last_cut(cluster, ledger)?))
 }
 
 /// The epoch of the last backup that this host took of the ledger, or 0.

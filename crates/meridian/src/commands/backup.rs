@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
+use backup::host_records::has_later_backup;
 use backup::{BackupDirectory, Checked, Contents, Defect, Manifest, Options, Taken, Trust};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use config::{Certificate, Cluster, DocumentVerifier, Site};
@@ -229,7 +230,7 @@ fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>)
     let report = which.if_sound(directory, file, |checked, _| {
         let (mut json, mut text) = describe(&checked);
         if let Some(Ok(cluster)) = file.map(Cluster::load) {
-            is_outdated = backup::host_records::has_later_backup(&cluster, &checked)?;
+            is_outdated = has_later_backup(&cluster, &checked.manifest, checked.cut())?;
             json["later_backup_taken"] = is_outdated.into();
             text.extend(is_outdated.then_some("This host has taken a later backup.\n"));
         }
@@ -240,6 +241,13 @@ fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>)
         && let Some(Ok(cluster)) = file.map(Cluster::load)
         && !directory.manifest(newest, &Trust::Anyone).is_ok_and(|it| it.cluster != cluster.id)
     {
+        if !report.is_yes()
+            && let Ok(trust) = which.trust(directory, newest, file)
+            && let Some((manifest, cut)) = directory.date(newest, &trust)
+            && has_later_backup(&cluster, &manifest, cut).is_ok_and(|has| has)
+        {
+            return Ok(report);
+        }
         let cluster = cluster.acting_as(which.acting_as.unwrap_or_default());
         super::verify::report_verdict(&cluster, client::Subject::Backup, report.is_yes())?;
     }

@@ -87,7 +87,7 @@ pub fn run(
         if let Some(old) = predecessor.as_ref().filter(|_| !rehearsal && which.backup.is_none()) {
             let Manifest { number, begun_at, .. } = &checked.manifest;
             anyhow::ensure!(
-                !backup::host_records::has_later_backup(old, &checked)?,
+                !backup::host_records::has_later_backup(old, &checked.manifest, checked.cut())?,
                 "this host has taken a later backup than the newest in {}, which is of {begun_at}. Look for that \
                  one, or lose what only it has with --backup {number}",
                 from.display()

@@ -152,6 +152,26 @@ fn the_metrics_show_a_failed_backup_check_until_one_passes() {
 }
 
 #[test]
+fn a_damaged_older_copy_raises_no_alert_about_the_newest_backup() {
+    let dir = TestDir::with_lab();
+    let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json")).finish();
+    let check_damaged = |copy: &str| {
+        let files = fs::read_dir(dir.path().join(copy).join("000001")).unwrap();
+        let of_partition_0 = files.map(|it| it.unwrap().path()).min().unwrap();
+        fs::write(of_partition_0, "damaged").unwrap();
+        assert_eq!(run(&format!("backup check {copy}")).0, Some(1));
+    };
+    let verdicts = || run("audit").1.to_string().matches("NOT SOUND").count();
+    assert_eq!(run("backup take --to off-site").0, Some(0));
+    assert_eq!(run("transfer --debit 1 --credit 2 --amount 1 --timeout 60").0, Some(0));
+    assert_eq!(run("backup take --to backups").0, Some(0));
+    check_damaged("off-site");
+    assert_eq!(verdicts(), 0);
+    check_damaged("backups");
+    eventually(|| verdicts() == 1);
+}
+
+#[test]
 fn the_metrics_show_each_state_in_which_a_site_could_not_take_over() {
     let dir = TestDir::with_lab();
     let await_metric = |series: &str, value| eventually(|| metric(&dir, "a1", series) == value);
