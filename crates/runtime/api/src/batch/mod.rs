@@ -88,7 +88,7 @@ async fn run_in_order(
         && timeout(REPLY_TIMEOUT, answers.recv_many(&mut collected, BATCH_MAX)).await.is_ok()
     {
         let is_resent = collected.iter().any(|answer: &Answer| repeats_a_decision(&answer.reply));
-        collected.drain(..).for_each(|it| schedule.finish(*it.tag as usize, it.reply.open()));
+        collected.drain(..).for_each(|it| schedule.take(it));
         // If a resent batch spent its time on replays, one after another, it might never get further.
         if may_look_up && is_resent && schedule.steps_left() >= STEPS_WORTH_A_LOOKUP {
             may_look_up = false;
@@ -146,7 +146,7 @@ struct Schedule {
     startable: Vec<usize>,
     running: usize,
     /// How many later steps may join a step's call, or 0 if none ever may. It falls whenever the node leaves
-    /// some of them out, because those count against the caller's rate limit again, and doubles otherwise.
+    /// some of them out, because those must be offered again, and doubles otherwise.
     joined_max: usize,
 }
 
@@ -260,6 +260,18 @@ impl Schedule {
     fn indexes_in_call(&self, step: usize) -> Vec<usize> {
         let steps = self.steps_from(step).take(1 + self.steps[step].joined);
         steps.flat_map(|step| &self.steps[step].transfers).copied().collect()
+    }
+
+    /// A transfer that is offered again must not be charged twice, or a batch that the limit admits whole
+    /// could be refused at the same place each time.
+    fn take(&mut self, answer: Answer) {
+        let step = *answer.tag as usize;
+        let offered = self.indexes_in_call(step);
+        self.finish(step, answer.reply.open());
+        if let Some(permit) = answer.permit.filter(|_| !self.startable.is_empty()) {
+            let not_started = Reply::Retry(RetryReason::NotStarted);
+            permit.refund(offered.iter().map(|&index| *self.replies[index] == not_started));
+        }
     }
 
     fn finish(&mut self, step: usize, reply: Reply) {

@@ -318,15 +318,15 @@ async fn the_part_after_a_stopped_batch_is_looked_up_in_time_under_a_low_limit_o
     assert_ne!(look_up().await, 429, "the client's time is up");
 }
 
-/// Each attempt has 90 seconds' worth of replays ahead of the transfers that are left.
+/// Each attempt has at least 90 seconds' worth of replays ahead of the transfers that are left.
 #[tokio::test]
 async fn a_batch_that_is_resent_whole_ends_under_a_rate_limit() {
-    for ordered in [false, true] {
-        let world = World::start();
+    for (ordered, rate) in [(false, 10_u16), (true, 10), (false, 1), (true, 1)] {
+        let (world, len) = (World::start(), 900 + 3 * rate);
         let bank = Connection::open(&world, member(7)).await;
-        let transfers = Vec::from_iter((1..=930).map(|id| order(id, 1, 2, 1)));
+        let transfers = Vec::from_iter((1..=len.into()).map(|id| order(id, 1, 2, 1)));
         bank.post("/v1/transfers/batch", json!({ "transfers": transfers[..900] })).await;
-        let limit = json!({ "limits": { "7": { "transfers_per_s": 10 } } });
+        let limit = json!({ "limits": { "7": { "transfers_per_s": rate } } });
         Connection::open(&world, Caller::Operator).await.post("/v1/policy", &limit).await;
         let foreign =
             json!({ "transfers": Vec::from_iter((2_000..2_100).map(|id| order(id, 2, 3, 1))) });
@@ -339,12 +339,12 @@ async fn a_batch_that_is_resent_whole_ends_under_a_rate_limit() {
             assert!(attempt <= 3, "the replays used up the limit");
             tokio::time::sleep(Duration::from_secs(1)).await;
             let answer = bank.post("/v1/transfers/batch", &whole).await.1;
-            let allowed = 10.0 * (1.0 + began.elapsed().as_secs_f64());
+            let allowed = f64::from(rate) * (1.0 + began.elapsed().as_secs_f64());
             assert!((world.balance(2) - 900) as f64 <= allowed, "new transfers passed the limit");
             if answer["results"].as_array().unwrap().iter().all(|it| it["outcome"] == "settled") {
                 break;
             }
         }
-        assert_eq!(world.balance(2), 930);
+        assert_eq!(world.balance(2), i64::from(len));
     }
 }
