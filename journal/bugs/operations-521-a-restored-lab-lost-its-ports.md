@@ -1,6 +1,6 @@
 # operations-521: A lab lost its ports during a restore
 
-**Status:** Fixed, if the inferred cause is the true one.
+**Status:** Fixed.
 
 **Found by:** CI, twice.
 
@@ -10,4 +10,4 @@
 
 **Fix.** The command that takes a lab down claims its ports until it exits. Between `lab down` and a later `lab up` they are still free.
 
-**Test.** None of its own.
+**Test.** `the_program_that_takes_a_lab_down_keeps_its_ports_from_new_labs`. It shows that this gap is closed, and not that it was the one that CI met.

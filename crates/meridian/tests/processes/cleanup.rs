@@ -1,12 +1,13 @@
 //! Tests that a command that creates a temporary lab leaves nothing behind, however it ends, and
 //! that the end of one machine takes no other with it.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, getpgid, kill_process};
 
-use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir};
+use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, until};
 
 /// Returns the files in the test's directory, and the processes whose command line names a path
 /// inside it.
@@ -49,4 +50,15 @@ fn no_two_machines_of_a_lab_share_a_process_group() {
         let pid = Pid::from_raw(node.pid.unwrap() as i32);
         assert_eq!(getpgid(pid).ok(), pid, "{} does not lead its own group", node.name);
     }
+}
+
+/// A restore takes its lab down and starts it again, and no new lab may take its ports meanwhile.
+#[test]
+fn the_program_that_takes_a_lab_down_keeps_its_ports_from_new_labs() {
+    let dir = TestDir::with_lab();
+    let first: SocketAddr = dir.cluster().nodes[0].api.parse().unwrap();
+    let claim = format!("@meridian-lab-{}\n", first.port() - 1);
+    dir.lab().down().unwrap();
+    // One reading of the list can skip a socket while others come and go.
+    until(|| String::from_utf8_lossy(&fs::read("/proc/net/unix").unwrap()).contains(&claim));
 }

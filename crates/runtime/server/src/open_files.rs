@@ -55,6 +55,17 @@ mod tests {
         assert_eq!(connections_within(4_096, 256), CONNECTIONS_MIN);
     }
 
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "the store can run short")]
+        fn the_least_limit_that_a_node_accepts_has_room_for_the_files_of_every_partition() {
+            let taken = SOCKETS + FILES_PER_CONNECTION * connections_within(OPEN_FILES_MIN, 48);
+            assert!(OPEN_FILES_MIN - taken >= 48 * FILES_PER_PARTITION, "the store can run short");
+        }
+    }
+
     #[test]
     fn the_table_of_files_has_room_before_any_connection_comes() {
         room_for_connections(6).unwrap();
