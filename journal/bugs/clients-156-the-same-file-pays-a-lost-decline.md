@@ -1,6 +1,6 @@
 # clients-156: After a restore, `meridian batch` paid a row that it had reported as never to be paid
 
-**Status:** Fixed for the declines that these commands have reported with the same directory, or to the same user on the same machine. Open for other machines.
+**Status:** Fixed.
 
 **Found by:** A model that tested `45a28ac3` from outside.
 
@@ -17,11 +17,14 @@ The advice left out step 3 of the manual, and nothing but the bank's memory knew
 At first a new cluster file in a new directory lost those notes. They now have a copy in the user's state directory, under the fingerprint of the cluster's authority,
 which a recovery and a restore keep. The ledger ID would not do, since it changes, and one file for all clusters would let a test cluster's declines stop real payments.
 
-No fix is possible for a decline that was reported on another machine. Neither the restored ledger nor this machine has any trace of it. The same command on the same files is also how step 4 resends a lost transfer that had settled, and that one must be paid.
+We first held that no fix is possible for a decline that was reported on another machine, since nothing has a trace of it, and the same command also resends a lost transfer that must be paid.
+That shows only that the command cannot decide. It can ask: after a loss, an ID that the ledger does not know needs the user's word, unless this machine can show that it is harmless
+([decision 740](../decisions/740-after-a-loss-an-unknown-id-needs-the-users-word.md)).
 
 ## Tests
 `a_decline_that_a_restore_has_lost_is_not_paid_by_the_same_file_or_command`, and `a_lost_decline_is_not_paid_from_another_directory`, which paid the row without the copy.
-`a_lost_decline_that_was_reported_elsewhere_is_not_paid` shows what remains, and is expected to fail.
+`a_lost_decline_that_was_reported_elsewhere_is_not_paid` was expected to fail, and passes. `after_a_loss_an_unknown_id_needs_its_members_word_once_for_each_ledger` covers the rest of that rule.
 
 ## Cost
 About 200 bytes for each unpaid row in each run. A run that has one fsyncs both files and the directories above them. Both commands read those files whole.
+After a loss, a script that pays stops until it is given `--reconciled` once. Every run adds 70 bytes to `answered-runs.txt` in the state directory, which may be deleted.

@@ -14,10 +14,11 @@ A free number goes to whoever asks first, and a transfer does not name its payee
 After a restore, or a recovery that may lose anything, members' own openings get `openings_paused` until an operator sets that member's quota again ([decision 346](../decisions/346-a-loss-withdraws-permissions.md)).
 
 The ledger cannot bring a lost block back: its state is the same whether or not there was one. Only the member's own requests, or an operator's, can debit that account, and a member that sends `Meridian-Ledger` is refused until it
-accepts the new ID. Step 2 now has it repeat its blocks at that moment. A member that sends no such header is not stopped.
+accepts the new ID. Step 2 now has it repeat its blocks at that moment. The commands also stop until their user says that step 2 is taken ([decision 740](../decisions/740-after-a-loss-an-unknown-id-needs-the-users-word.md)), unless they repeat a run that was answered. A program that sends no such header is not stopped.
 
 That cannot change within the present interface. Take two histories that differ only in a block after the backup. The restored ledgers have the same bytes, and so has the member's next request.
 So either both debits are refused or neither is. Refusing both means that the header becomes compulsory after a loss, or that an operator must release each member. The interface says that a request *may* carry the header, and that a restored ledger serves one without it.
+Nor can the restore learn of the block. It is for the case in which no node's disk is left, and a member's act never passes through an admin host.
 
 ## Tests
 `after_a_loss_no_member_takes_the_number_of_anothers_lost_account`, and `known_issues::a_block_that_a_restore_has_lost_lets_no_money_out`, which is expected to fail.

@@ -18,4 +18,4 @@ A plain transfer of 1 to an account that does not exist is never refused: that i
 
 ## What it does not cover
 Declines that were reported on another machine, by an earlier release, over HTTP or by a library, or only by `lookup`, and a return's conflicts. If the directory cannot be written, the command says so and goes on.
-For all those, step 3 of the manual is the only protection.
+For all those, the commands ask whether step 3 of the manual has been taken ([decision 740](740-after-a-loss-an-unknown-id-needs-the-users-word.md)).

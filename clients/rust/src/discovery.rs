@@ -40,6 +40,7 @@ pub async fn discover(
         file,
         id: Uuid::nil(),
         predecessor: None,
+        lost_ledger: None,
         origin: None,
         begins_with_two_person: None,
         keeps_two_person: false,
@@ -77,6 +78,7 @@ pub async fn discover(
     };
     Ok(Cluster {
         id: *id,
+        lost_ledger: views.iter().filter_map(|(_, it)| it.lost_ledger).max(),
         partitions: NonZeroU16::new(status.partitions.len() as u16).unwrap_or(NonZeroU16::MIN),
         topology_version: status.topology_version,
         nodes: status.nodes.iter().map(node).collect::<Result<_, _>>()?,

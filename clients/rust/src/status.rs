@@ -27,13 +27,14 @@ pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, config:
     let (views, errors) = ask_all(cluster, caller).await?;
     // The best view may be the witness's, which executes nothing.
     let rules = views.iter().filter_map(|view| view.rules).max();
+    let lost_ledger = views.iter().filter_map(|view| view.lost_ledger).max();
     let lines = views.iter().flat_map(|view| &view.waiting_for);
     let stuck_logs = Vec::from_iter(lines.filter(|it| it.contains(Status::STUCK_LOG)).cloned());
     let best = views.into_iter().max_by_key(freshness);
     let mut best = best.unwrap_or_else(|| nobody_answers(cluster, errors));
     best.waiting_for.retain(|it| !stuck_logs.contains(it));
     best.waiting_for.extend(stuck_logs);
-    Ok(Status { rules, ..best })
+    Ok(Status { rules, lost_ledger, ..best })
 }
 
 /// Returns the views of all nodes that answer promptly, the best-informed first.
@@ -121,6 +122,7 @@ fn nobody_answers(cluster: &Cluster, errors: Vec<AttemptError>) -> Status {
         topology_version: 0,
         moving: false,
         out_of_space: false,
+        lost_ledger: None,
         holds: Default::default(),
         rules: None,
         waiting_for: cluster.data_nodes().zip(errors).map(awaited).collect(),
@@ -153,6 +155,7 @@ mod tests {
                 topology_version: 1,
                 moving: false,
                 out_of_space: false,
+                lost_ledger: None,
                 holds: Default::default(),
                 rules: None,
                 waiting_for: Vec::new(),

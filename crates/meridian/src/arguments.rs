@@ -76,6 +76,10 @@ impl ClientArgs {
         self.caller.member
     }
 
+    pub fn caller(&self) -> Caller {
+        self.caller.caller()
+    }
+
     /// The member that a command is about: the one that it names, or else the caller.
     pub fn member_or(&self, named: Option<MemberId>) -> anyhow::Result<MemberId> {
         named.or(self.member()).context("name a member, by its number or with --member")

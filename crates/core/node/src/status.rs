@@ -167,6 +167,7 @@ pub(crate) fn status(
         topology_version: topology.version(),
         moving: overview.moving,
         out_of_space: false,
+        lost_ledger: None,
         holds: Default::default(),
         rules: None,
         nodes: nodes.collect(),

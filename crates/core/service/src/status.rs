@@ -35,6 +35,10 @@ pub struct Status {
     /// Whether the reporting node refuses new transfers, because disks are down to their reserve.
     #[serde(default)]
     pub out_of_space: bool,
+    /// The ID of the latest ledger whose answers a recovery or a restore may have lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    pub lost_ledger: Option<uuid::Uuid>,
     #[serde(default)]
     pub holds: OpenHolds,
     /// The version of the ledger's rules that is in force. It is `None` at the witness, and at a node

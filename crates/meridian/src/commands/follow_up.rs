@@ -8,7 +8,7 @@ use super::transfer::{report_step, send_checked};
 use crate::arguments::ClientArgs;
 use crate::proposing::{ProposeArgs, propose};
 use crate::report::Report;
-use crate::unpaid::Unpaid;
+use crate::unpaid::{ReconciledArgs, Unpaid};
 
 fn after_help(words: &str, success: &str) -> String {
     format!(
@@ -38,6 +38,8 @@ pub struct PostArgs {
     amount: Option<Amount>,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    word: ReconciledArgs,
 }
 
 /// As its payee, refuse a hold and release its funds
@@ -69,28 +71,39 @@ pub struct ReturnArgs {
     code: Option<ReasonCode>,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    word: ReconciledArgs,
 }
 
-pub fn post(PostArgs { amount, target }: PostArgs) -> anyhow::Result<Report> {
-    target.send(FollowUp::Post(amount), &["settled"])
+pub fn post(PostArgs { amount, target, word }: PostArgs) -> anyhow::Result<Report> {
+    target.send(FollowUp::Post(amount), &word, &["settled"])
 }
 
 pub fn void(VoidArgs { code, target }: VoidArgs) -> anyhow::Result<Report> {
-    target.send(FollowUp::Void(code.unwrap_or_default()), &["voided", "expired"])
+    target.send(
+        FollowUp::Void(code.unwrap_or_default()),
+        &ReconciledArgs::default(),
+        &["voided", "expired"],
+    )
 }
 
 pub fn give_back(args: ReturnArgs) -> anyhow::Result<Report> {
     let step = FollowUp::Return(args.return_id, args.amount, args.code.unwrap_or_default());
-    args.target.send(step, &["settled"])
+    args.target.send(step, &args.word, &["settled"])
 }
 
 impl Target {
-    fn send(self, step: FollowUp, successes: &[&str]) -> anyhow::Result<Report> {
+    fn send(
+        self,
+        step: FollowUp,
+        word: &ReconciledArgs,
+        successes: &[&str],
+    ) -> anyhow::Result<Report> {
         if self.proposing.propose {
             return propose(&self.client, [Ok(PaymentCall::FollowUp(self.id, step).into())]);
         }
         let client = self.client.treasury_client()?;
-        let mut unpaid = Unpaid::load(&self.client.cluster()?)?;
+        let mut unpaid = Unpaid::load(&self.client, word)?;
         let check = unpaid.check_follow_up(&client, self.id, step);
         let answer = send_checked(check, client.follow_up(self.id, step))?.map(Reply::from);
         answer.iter().for_each(|reply| unpaid.note_follow_up(self.id, step, reply));

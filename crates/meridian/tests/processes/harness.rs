@@ -23,6 +23,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub struct TestDir {
     watchdog: Watchdog,
     _permit: Permit,
+    /// Whether each payment says that its sender has taken the steps after a loss.
+    pub has_reconciled: bool,
 }
 
 /// A permit to run a cluster. The permits limit how many tests run clusters at once, so that they
@@ -54,7 +56,11 @@ impl Drop for Permit {
 impl TestDir {
     pub fn new() -> Self {
         let permit = Permit::wait();
-        Self { watchdog: Watchdog::of_temporary_lab(PROGRAM.as_ref()).unwrap(), _permit: permit }
+        Self {
+            watchdog: Watchdog::of_temporary_lab(PROGRAM.as_ref()).unwrap(),
+            _permit: permit,
+            has_reconciled: true,
+        }
     }
 
     pub fn with_lab() -> Self {
@@ -91,6 +97,14 @@ impl TestDir {
             && !words.contains("--id")
         {
             command.args(["--id", &uuid::Uuid::new_v4().to_string()]);
+        }
+        if self.has_reconciled
+            && ["transfer ", "post ", "return "].iter().any(|it| words.starts_with(it))
+            && let Some(file) = words.split_whitespace().skip_while(|it| *it != "--cluster").nth(1)
+            && let Ok(cluster) = Cluster::load(&self.path().join(file))
+            && cluster.lost_ledger().is_some()
+        {
+            command.args(["--reconciled", &cluster.id.to_string()]);
         }
         command.env("TMPDIR", self.path()).env_remove("MERIDIAN_CLUSTER");
         command.env("XDG_STATE_HOME", self.path().join("state"));

@@ -2,10 +2,13 @@
 
 use std::fs;
 
-use crate::harness::{TestDir, member, until};
+use serde_json::json;
+
+use crate::harness::{TestDir, https, member, until};
 
 fn lab_where_account_12_has(balance: u64) -> TestDir {
-    let dir = TestDir::new();
+    let mut dir = TestDir::new();
+    dir.has_reconciled = false;
     let accounts =
         format!("account,member,opening_balance,overdraft_limit\n12,7,{balance},0\n34,8,0,0\n");
     fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
@@ -13,12 +16,17 @@ fn lab_where_account_12_has(balance: u64) -> TestDir {
     dir
 }
 
-/// Hides the commands' notes, as if they now ran on another machine, or else brings them back.
-fn change_machines(dir: &TestDir) {
-    for notes in ["unpaid-transfers.txt", "state"].map(|it| dir.path().join(it)) {
-        let aside = notes.with_extension("aside");
-        fs::rename(&aside, &notes).or_else(|_| fs::rename(&notes, &aside)).unwrap();
-    }
+/// Writes member 7's own cluster file in a new directory, and returns its path.
+fn connect(dir: &TestDir, place: &str) -> String {
+    let cluster = dir.cluster();
+    let own = cluster.credentials(member(7)).unwrap();
+    let [ca, cert, key] = [&cluster.ca, &own.cert, &own.key].map(|it| it.display());
+    let nodes = Vec::from_iter(cluster.data_nodes().map(|it| &*it.api)).join(" ");
+    fs::create_dir(dir.path().join(place)).unwrap();
+    let file = format!("{place}/bank.json");
+    let connect = format!("connect --ca {ca} --cert {cert} --key {key} --to {file} {nodes}");
+    until(|| dir.spawn(&connect).finish().0 == Some(0));
+    file
 }
 
 #[test]
@@ -48,7 +56,7 @@ fn a_decline_that_a_restore_has_lost_is_not_paid_by_the_same_file_or_command() {
     for (words, number) in
         [(batch, 1), (&transfer, 3), (&with_reference, 3), (&held, 3), (&corrected, 3)]
     {
-        let (status, report) = run(words);
+        let (status, report) = run(&format!("{words} --reconciled {}", dir.cluster().id));
         let is_named = report["message"].as_str().is_some_and(|it| it.contains(&id(number)));
         assert!(status == Some(2) && is_named, "{report}");
     }
@@ -66,15 +74,9 @@ fn a_lost_decline_is_not_paid_from_another_directory() {
     fs::write(dir.path().join("rows.csv"), format!("id,debit,credit,amount\n{},12,34,70\n", id(1)))
         .unwrap();
     let send_from = |place: &str| {
-        let cluster = dir.cluster();
-        let own = cluster.credentials(member(7)).unwrap();
-        let [ca, cert, key] = [&cluster.ca, &own.cert, &own.key].map(|it| it.display());
-        let nodes = Vec::from_iter(cluster.data_nodes().map(|it| &*it.api)).join(" ");
-        fs::create_dir(dir.path().join(place)).unwrap();
-        let file = format!("{place}/bank.json");
-        let connect = format!("connect --ca {ca} --cert {cert} --key {key} --to {file} {nodes}");
-        until(|| dir.spawn(&connect).finish().0 == Some(0));
-        dir.spawn(&format!("batch rows.csv --cluster {file} --timeout 60")).finish()
+        let file = connect(&dir, place);
+        let word = format!("--reconciled {}", dir.cluster().id);
+        dir.spawn(&format!("batch rows.csv --cluster {file} --timeout 60 {word}")).finish()
     };
     dir.succeed("backup take --to backups --cluster lab.json");
     assert_eq!(send_from("before").1["summary"]["declined"]["rows"], 1);
@@ -161,13 +163,15 @@ fn a_lost_decline_that_is_paid_under_other_terms_stops_its_file_but_a_lost_confl
     assert_eq!(pay(2, "--amount 5").1["outcome"], "settled");
 
     // A program without the notes pays the declined ID.
-    change_machines(&dir);
     run(&format!("accounts fund 12 --amount 5000 --id {}", id(9)));
-    assert_eq!(pay(1, "--amount 900 --reference INV").1["outcome"], "settled");
-    change_machines(&dir);
+    let body =
+        json!({ "id": id(1), "debit": "12", "credit": "34", "amount": "900", "reference": "INV" });
+    let answer = https(&dir.cluster(), member(7), "a1", "POST /v1/transfers", &body).unwrap().1;
+    assert_eq!(answer["outcome"], "settled");
     let rows = format!("id,debit,credit,amount\n{},12,34,900\n{},12,34,900\n", id(1), id(3));
     fs::write(dir.path().join("rows.csv"), rows).unwrap();
-    assert_eq!(run("batch rows.csv --member 7").0, Some(2));
+    let batch = format!("batch rows.csv --member 7 --reconciled {}", dir.cluster().id);
+    assert_eq!(run(&batch).0, Some(2));
     assert_eq!(run("balance 34").1["balance"], "905");
 }
 
@@ -234,22 +238,150 @@ fn a_lost_hold_that_was_posted_in_full_is_paid_again_by_the_same_file() {
     assert_eq!(run("balance 34").1["balance"], "500");
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_lost_decline_that_was_reported_elsewhere_is_not_paid() {
+    let dir = lab_where_account_12_has(0);
+    let run =
+        |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish().1;
+    let id = "--id 0c0ffee0-0000-4000-8000-00000000000";
+    let transfer = format!("transfer --member 7 --debit 12 --credit 34 --amount 70 {id}1");
+    dir.succeed("backup take --to backups --cluster lab.json");
+    assert_eq!(run(&transfer)["outcome"], "declined");
+    fs::remove_file(dir.path().join("unpaid-transfers.txt")).unwrap();
+    fs::remove_dir_all(dir.path().join("state")).unwrap();
+    dir.succeed("lab restore --from backups --dir .");
+    run(&format!("accounts fund 12 --amount 5000 {id}2"));
+    assert_ne!(run(&transfer)["outcome"], "settled", "the lost decline was paid");
+}
 
-    #[test]
-    #[should_panic(expected = "the lost decline was paid")]
-    fn a_lost_decline_that_was_reported_elsewhere_is_not_paid() {
-        let dir = lab_where_account_12_has(0);
-        let run =
-            |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish().1;
-        let id = "--id 0c0ffee0-0000-4000-8000-00000000000";
-        let transfer = format!("transfer --member 7 --debit 12 --credit 34 --amount 70 {id}1");
-        dir.succeed("backup take --to backups --cluster lab.json");
-        assert_eq!(run(&transfer)["outcome"], "declined");
-        change_machines(&dir);
-        dir.succeed("lab restore --from backups --dir .");
-        run(&format!("accounts fund 12 --amount 5000 {id}2"));
-        assert_ne!(run(&transfer)["outcome"], "settled", "the lost decline was paid");
+#[test]
+fn after_a_loss_an_unknown_id_needs_its_members_word_once_for_each_ledger() {
+    let dir = lab_where_account_12_has(900);
+    let words = |words: &str| format!("{words} --cluster lab.json --timeout 60");
+    let asks = |command: &str| dir.refuse(command, &format!("--reconciled {}", dir.cluster().id));
+    let id = |number: u8| format!("0c0ffee0-0000-4000-8000-00000000000{number}");
+    let pay = words("transfer --member 7 --debit 12 --credit 34 --amount 70");
+    let [kept, lost] = [1, 2].map(|it| format!("{pay} --id {}", id(it)));
+    let give_back = words(&format!("return {0} --return-id {0} --amount 5 --member 8", id(1)));
+    let rows = format!("id,debit,credit,amount\n{},12,34,70\n{},12,34,9\n", id(1), id(3));
+    fs::write(dir.path().join("rows.csv"), rows).unwrap();
+    dir.succeed(&kept);
+    fs::remove_dir_all(dir.path().join("state")).unwrap();
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed(&lost);
+    // A run that leaves a row undecided says nothing of what another machine was told later.
+    dir.succeed(&words("batch rows.csv --member 7 --dry-run"));
+    dir.succeed("lab restore --from backups --dir .");
+
+    let batch = format!("batch rows.csv --timeout 60 --cluster {}", connect(&dir, "bank"));
+    [&pay, &batch, &give_back].into_iter().for_each(|it| asks(it));
+    assert_eq!(dir.succeed(&format!("{batch} --dry-run"))["summary"]["new"]["rows"], 1);
+    dir.succeed(&kept);
+    dir.succeed(&lost);
+    let use_up = words("transfer --member 7 --debit 12 --credit 999 --amount 1");
+    assert_eq!(dir.spawn(&use_up).finish().1["outcome"], "declined");
+
+    let with_word = format!("{pay} --reconciled {}", dir.cluster().id);
+    dir.succeed(&with_word);
+    dir.succeed(&batch);
+    asks(&give_back);
+
+    dir.succeed("lab restore --from backups --dir .");
+    dir.refuse(&with_word, "Each change of ledger");
+    dir.succeed("lab restore --from backups --dir .");
+    // The ledger in between may have declined it.
+    asks(&lost);
+}
+
+#[test]
+fn a_lost_decline_is_not_paid_under_a_new_authority_whatever_the_user_says() {
+    let dir = lab_where_account_12_has(0);
+    let id = "0c0ffee0-0000-4000-8000-000000000001";
+    let transfer = format!(
+        "transfer --member 7 --debit 12 --credit 34 --amount 70 --id {id} --cluster lab.json --timeout 60"
+    );
+    dir.succeed("backup take --to backups --cluster lab.json");
+    assert_eq!(dir.spawn(&transfer).finish().1["outcome"], "declined");
+    dir.succeed("lab restore --from backups --dir .");
+    fs::remove_file(dir.path().join("unpaid-transfers.txt")).unwrap();
+    let own =
+        dir.path().join("state/meridian").join(dir.cluster().authority_fingerprint().unwrap());
+    fs::rename(&own, own.with_file_name("the-old-authority")).unwrap();
+    dir.refuse(&format!("{transfer} --reconciled {}", dir.cluster().id), "would be paid now");
+}
+
+/// Looking up the later rows takes longer than the timeout.
+#[test]
+fn rows_after_a_stop_are_not_called_possibly_paid_under_a_limit_of_one_read_a_second() {
+    let dir = lab_where_account_12_has(900);
+    dir.succeed("limits set 7 --reads 1 --cluster lab.json");
+    let row =
+        |at| format!("0c0ffee0-0000-4000-8000-{at:012},{},34,2\n", if at == 999 { 99 } else { 12 });
+    let rows = String::from_iter((0..1_025).map(row));
+    fs::write(dir.path().join("rows.csv"), format!("id,debit,credit,amount\n{rows}")).unwrap();
+    let words = "batch rows.csv --ordered --member 7 --cluster lab.json --timeout 20";
+    let summary = &dir.spawn(words).finish().1["summary"];
+    assert_eq!(summary["not_started"]["rows"], 25, "{summary}");
+}
+
+#[test]
+fn a_refused_post_and_a_conflicting_return_that_a_restore_has_lost_are_not_paid() {
+    let dir = lab_where_account_12_has(900);
+    let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish();
+    let [declined, voided, paid] =
+        [1, 2, 3].map(|it| format!("0c0ffee0-0000-4000-8000-00000000000{it}"));
+    let post = |id| format!("post {id} --member 8");
+    let give_back =
+        |amount| format!("return {paid} --return-id {paid} --amount {amount} --member 8");
+    for id in [&declined, &voided, &paid] {
+        run(&format!(
+            "transfer --member 7 --id {id} --debit 12 --credit 34 --amount 50 --hold-seconds 6000"
+        ));
     }
+    dir.succeed("backup take --to backups --cluster lab.json");
+    run("accounts block 34");
+    assert_eq!(run(&post(&declined)).1["outcome"], "declined");
+    run("accounts unblock 34");
+    run(&format!("void {voided} --member 8"));
+    let commands = [post(&declined), post(&voided), post(&paid), give_back(5), give_back(6)];
+    assert_eq!(commands.each_ref().map(|it| run(it).0.unwrap()), [1, 1, 0, 0, 1]);
+
+    dir.succeed("lab restore --from backups --dir .");
+    let repeat =
+        |at: usize| run(&format!("{} --reconciled {}", commands[at], dir.cluster().id)).0.unwrap();
+    assert_eq!(run(&format!("{} --amount 7", post(&paid))).0, Some(2));
+    assert_eq!(run(&post(&paid)).0, Some(0));
+    assert_eq!([0, 1, 4, 3, 4].map(repeat), [2, 2, 2, 0, 1]);
+    run(&format!("void {declined} --member 8"));
+    assert_eq!(repeat(0), 1);
+    assert_eq!(run("balance 34").1["balance"], "45");
+}
+
+#[test]
+fn a_retry_without_its_reference_does_not_get_a_settled_transfer_called_unpaid() {
+    let dir = lab_where_account_12_has(900);
+    let plain = "transfer --member 7 --debit 12 --credit 34 --amount 50 --cluster lab.json \
+        --timeout 60 --id 0c0ffee0-0000-4000-8000-000000000001";
+    let original = format!("{plain} --reference INV");
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed(&original);
+    assert_eq!(dir.spawn(plain).finish().1["outcome"], "conflict");
+    dir.succeed("lab restore --from backups --dir .");
+    dir.succeed(&original);
+}
+
+#[test]
+fn the_rows_after_a_forbidden_one_count_against_a_rate_limit_only_once() {
+    let dir = lab_where_account_12_has(900);
+    dir.succeed("limits set 7 --transfers 10 --cluster lab.json");
+    let row = |at| {
+        let [debit, credit] = if at == 0 || at == 3 { ["34", "12"] } else { ["12", "34"] };
+        json!({ "id": uuid::Uuid::new_v4(), "debit": debit, "credit": credit, "amount": "1" })
+    };
+    let batch = json!({ "transfers": Vec::from_iter((0..10).map(row)), "ordered": true });
+    until(|| {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let answer = https(&dir.cluster(), member(7), "a1", "POST /v1/transfers/batch", &batch);
+        answer.unwrap().1["results"][9]["outcome"] == "settled"
+    });
 }

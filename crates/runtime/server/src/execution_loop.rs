@@ -196,6 +196,7 @@ impl ExecutionLoop {
                 Effect::Reply(id, mut reply) => {
                     if let Reply::Status(status) = reply.unchecked() {
                         let mut status = status.clone();
+                        status.lost_ledger = self.peers.0.lost_ledger;
                         self.peers.0.releases.add_to(&mut status);
                         self.peers.0.contact.add_to(&mut status);
                         status.waiting_for.extend(telemetry::stuck_log(&status.seen_by));

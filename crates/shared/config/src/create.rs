@@ -82,6 +82,7 @@ impl Cluster {
             file: file.to_owned(),
             id: new_ledger_id(None),
             predecessor: None,
+            lost_ledger: None,
             origin: None,
             begins_with_two_person: None,
             keeps_two_person: false,

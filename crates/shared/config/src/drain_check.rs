@@ -114,6 +114,7 @@ mod tests {
                 topology_version: 0,
                 moving: false,
                 out_of_space: false,
+                lost_ledger: None,
                 holds: Default::default(),
                 rules: None,
                 waiting_for: vec![],

@@ -16,7 +16,7 @@ use uuid::Uuid;
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
 use crate::node::check_layout;
-use crate::{Credentials, Error, History, Node, Origin, Predecessor, Site};
+use crate::{Credentials, Error, History, Loss, Node, Origin, Predecessor, Site};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Cluster {
@@ -29,6 +29,9 @@ pub struct Cluster {
     /// Present if this ledger was recovered or restored from another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<Predecessor>,
+    /// Read it with [`Self::lost_ledger`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_ledger: Option<Uuid>,
     /// For each earlier ledger that was recovered, the one that it became. Any other ledger whose ID lies
     /// between the two was abandoned.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -86,6 +89,12 @@ impl Cluster {
         let directory = cluster.directory().to_owned();
         cluster.paths().for_each(|path| *path = directory.join(&path));
         Ok(cluster)
+    }
+
+    /// The latest ledger whose answers this one may lack, however many changes ago that was.
+    pub fn lost_ledger(&self) -> Option<Uuid> {
+        let predecessor = self.predecessor.filter(|it| it.loss != Loss::Nothing);
+        self.lost_ledger.max(predecessor.map(|it| it.ledger))
     }
 
     /// Waits until no other command is changing the cluster's files, and loads this one again. The

@@ -13,6 +13,9 @@ impl Cluster {
     /// A machine that is already listed keeps its entry, and a replacement machine keeps the paths
     /// of the machine that it replaced.
     pub fn follow(&mut self, status: &Status) -> Result<(), Error> {
+        if status.lost_ledger > self.lost_ledger() {
+            self.lost_ledger = status.lost_ledger;
+        }
         if status.topology_version > self.topology_version {
             *self = self.with_machines_of(status)?;
         }
@@ -25,7 +28,9 @@ impl Cluster {
     pub fn adopt(&mut self, change: LedgerChanged, status: &Status) -> Result<(), Error> {
         let LedgerChanged { old, new, loss } = change;
         let predecessor = (loss != Loss::Unknown).then_some(Predecessor { ledger: old, loss });
-        *self = Self { id: new, predecessor, ..self.with_machines_of(status)? };
+        let lost = if loss == Loss::Nothing { self.lost_ledger() } else { Some(old) };
+        let lost_ledger = lost.max(status.lost_ledger);
+        *self = Self { id: new, predecessor, lost_ledger, ..self.with_machines_of(status)? };
         // After an unknown loss, there may have been a ledger in between.
         self.recoveries.extend(predecessor.map(|it| (it.ledger, new)));
         Ok(())

@@ -37,7 +37,8 @@ impl Cluster {
     ) -> Result<Self, Error> {
         predecessor.map(Authority::load).transpose()?;
         let mut cluster = Self::plan(file, placement.partitions, nodes)?;
-        cluster.id = new_ledger_id(predecessor.map(|it| it.id).max(Some(backed_up.ledger)));
+        cluster.lost_ledger = predecessor.map(|it| it.id).max(Some(backed_up.ledger));
+        cluster.id = new_ledger_id(cluster.lost_ledger);
         (cluster.predecessor, cluster.origin) = (Some(backed_up), Some(origin));
         cluster.keeps_two_person = predecessor.is_some_and(|it| it.keeps_two_person);
         match predecessor.filter(|_| origin == Origin::Restore) {

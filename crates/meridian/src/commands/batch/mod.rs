@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer, call_each};
 use ledger::{CutoffNumber, Outcome, PaymentStep, StepOutcome};
-use service::{Call, PaymentCall, PaymentHistory, Reply, RetryReason};
+use service::{Call, PaymentCall, Reply, RetryReason};
 use tempfile::SpooledTempFile;
 use wire::{BATCH_MAX, Problem};
 
@@ -20,7 +20,7 @@ use crate::progress::Progress;
 use crate::proposing::{ProposeArgs, propose};
 use crate::report::Report;
 use crate::runtime::block_on;
-use crate::unpaid::{Unpaid, paid_or_held};
+use crate::unpaid::{ReconciledArgs, Unpaid, twin_of};
 
 const NOT_STARTED: Reply = Reply::Retry(RetryReason::NotStarted);
 /// More would time out under a low rate limit, so they are made only after a part that was quick. A node
@@ -78,6 +78,8 @@ pub struct Args {
     client: ClientArgs,
     #[command(flatten)]
     proposing: ProposeArgs,
+    #[command(flatten)]
+    word: ReconciledArgs,
 }
 
 pub fn run(args: Args) -> Result<Report> {
@@ -104,12 +106,11 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
         let probe = Call::Cutoffs { after: CutoffNumber(u64::MAX), limit: 1 };
         ensure!(!matches!(client.call(probe).await, Ok(Reply::NotEnabled)), Problem::not_enabled());
     }
-    let mut unpaid = Unpaid::load(&args.client.cluster()?)?;
-    let mut suspects = Vec::new();
-    for row in file.rows()? {
-        suspects.extend(Some(row?.1).filter(|it| unpaid.is_from_earlier_ledger(it)));
+    let mut unpaid = Unpaid::load(&args.client, &args.word)?;
+    unpaid.check_notes(&client, file.rows()?.map(|row| Ok(row?.1))).await?;
+    if !args.dry_run {
+        unpaid.check_gate(&client, file.rows()?.map(|row| Ok(row?.1))).await?;
     }
-    unpaid.check(&client, suspects).await?;
     let (len, mut done, mut is_stopped) = (file.len, 0, false);
     let (mut rows, mut was_quick) = (file.rows()?, false);
     while done < len {
@@ -212,13 +213,6 @@ async fn look_up(
         }
         Err(CallError::LedgerChanged(change)) => Err(change),
     }
-}
-
-/// The payment that has moved or held the row's money under other terms, as when the file was sent
-/// before with another choice of `--references`. Whoever is told that it is not paid may pay it twice.
-async fn twin_of(client: &Client, row: &PaymentStep) -> Result<Option<PaymentHistory>, CallError> {
-    let found = paid_or_held(client, *row).await?;
-    Ok(found.filter(|it| it.terms.payment.first_leg() == row.payment.first_leg()))
 }
 
 /// A file has no holds, so each of its answers can be told as a plain transfer's.

@@ -359,6 +359,7 @@ impl State {
             topology_version: 0,
             moving: false,
             out_of_space: false,
+            lost_ledger: None,
             holds: Default::default(),
             rules: None,
             nodes: vec![NodeStatus { name, site, up: true, ready: true, ..NodeStatus::default() }],

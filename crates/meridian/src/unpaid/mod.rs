@@ -8,25 +8,28 @@
 //! the ID may have to be sent again. If that is a hold with the very same ones, the line ends in `unheld`.
 //!
 //! A new ledger's cluster file is often put in a new directory, so the user's state directory has a copy.
+//! [`Gate`] covers the declines that these notes lack.
+
+mod follow_ups;
+mod gate;
 
 use std::collections::BTreeSet;
 use std::env;
-use std::fs::{DirBuilder, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use client::{BalanceAnswer, CallError, Client, PaymentAnswer, ReadError, call_each};
-use config::Cluster;
-use ledger::{
-    AccountStatus, FollowUp, Outcome, PaymentStep, ReturnId, StepAction, StepOutcome, Transfer,
-    TransferId,
-};
-use service::{PaymentHistory, PaymentReply, Reply, StepKind};
+use ledger::{Outcome, PaymentStep, StepAction, StepOutcome, Transfer, TransferId};
+use service::{PaymentHistory, PaymentReply, Reply};
 use uuid::Uuid;
 use wire::text;
 
+use self::gate::Gate;
+pub use self::gate::ReconciledArgs;
+use crate::arguments::ClientArgs;
 use crate::report::remark;
 
 const FILE: &str = "unpaid-transfers.txt";
@@ -41,6 +44,7 @@ pub struct Unpaid {
     /// What earlier ledgers have refused for good.
     earlier: BTreeSet<String>,
     copies: Vec<Notes>,
+    gate: Gate,
 }
 
 struct Notes {
@@ -50,40 +54,96 @@ struct Notes {
 }
 
 impl Unpaid {
-    pub fn load(cluster: &Cluster) -> Result<Self> {
-        let own = Path::new("meridian").join(cluster.authority_fingerprint()?);
-        let places = [Some(cluster.directory().to_owned()), state_home().map(|it| it.join(own))];
+    pub fn load(args: &ClientArgs, word: &ReconciledArgs) -> Result<Self> {
+        let cluster = args.cluster()?;
+        let states = state_home().map(|it| it.join("meridian"));
+        let fingerprint = cluster.authority_fingerprint()?;
+        let state = states.as_ref().map(|it| it.join(fingerprint));
+        let mut gate = Gate::new(&cluster, args.caller(), state.clone())?;
         let (mut earlier, mut copies) = (BTreeSet::new(), Vec::new());
-        for path in places.into_iter().flatten().map(|it| it.join(FILE)) {
-            let unreadable =
-                || format!("nothing was sent, because {} cannot be read", path.display());
-            // A service's account may have a home that it cannot enter.
-            if path.exists() {
-                for line in BufReader::new(File::open(&path).with_context(unreadable)?).split(b'\n')
-                {
-                    // A line that a crash has torn was never reported.
-                    let mut line = line.with_context(unreadable)?;
-                    // An editor may have added a byte-order mark or saved UTF-16, after which more was appended.
-                    line.retain(|&byte| byte != 0 && byte.is_ascii());
-                    if let Some((ledger, transfer)) = String::from_utf8_lossy(&line).split_once(' ')
-                        && ledger.parse().is_ok_and(|ledger: Uuid| ledger < cluster.id)
-                    {
-                        earlier.insert(transfer.trim().into());
-                    }
+        for place in [Some(cluster.directory().to_owned()), state].into_iter().flatten() {
+            let path = place.join(FILE);
+            read_lines(&path, |ledger, note| {
+                if ledger < cluster.id {
+                    earlier.insert(note.into());
                 }
-            }
+                gate.read(ledger, note);
+            })
+            .with_context(|| {
+                format!("nothing was sent, because {} cannot be read", path.display())
+            })?;
             copies.push(Notes { path, file: None });
         }
-        Ok(Self { ledger: cluster.id, earlier, copies })
+        if let Some(lost) = cluster.lost_ledger()
+            && let Some(Ok(authorities)) = states.map(fs::read_dir)
+        {
+            // The lost ledger may have had another authority. A file that cannot be read is probably another
+            // cluster's, and the gate is there if it is not.
+            for authority in authorities.flatten() {
+                let _ = read_lines(&authority.path().join(FILE), |ledger, note| {
+                    earlier.extend((ledger == lost).then(|| note.into()));
+                });
+            }
+        }
+        if let Some(note) = gate.hear(word)? {
+            for Notes { path, .. } in &copies {
+                let mut copy = Notes { path: path.clone(), file: None };
+                // If this is lost, the command only asks again.
+                copy.append(&format!("{} {note}\n", cluster.id));
+            }
+        }
+        Ok(Self { ledger: cluster.id, earlier, copies, gate })
     }
 
-    pub fn is_from_earlier_ledger(&self, step: &PaymentStep) -> bool {
+    /// Fails if the run's transfers could pay one that the notes call unpaid.
+    pub async fn check_notes(
+        &mut self,
+        client: &Client,
+        steps: impl IntoIterator<Item = Result<PaymentStep>>,
+    ) -> Result<()> {
+        let mut suspects = Vec::new();
+        for step in steps {
+            let step = step?;
+            self.gate.add_to_run(&postcard::to_stdvec(&step)?);
+            suspects.extend(Some(step).filter(|it| self.is_from_earlier_ledger(it)));
+        }
+        self.check_suspects(client, suspects).await
+    }
+
+    /// Fails if they could pay one that was called unpaid elsewhere. Call it after [`Self::check_notes`].
+    pub async fn check_gate(
+        &self,
+        client: &Client,
+        steps: impl IntoIterator<Item = Result<PaymentStep>>,
+    ) -> Result<()> {
+        if self.gate.is_open() {
+            return Ok(());
+        }
+        let may_be_old = |it: &PaymentStep| self.gate.may_be_old(it.payment.id.0);
+        let mut steps = steps.into_iter().filter(|it| it.as_ref().map_or(true, may_be_old));
+        loop {
+            let part = steps.by_ref().take(LOOKUPS_IN_FLIGHT).collect::<Result<Vec<_>>>()?;
+            if part.is_empty() {
+                return Ok(());
+            }
+            let unused = async |step: PaymentStep| {
+                let is_harmless = client.stored_answer(step).await?.is_some()
+                    || only_uses_up_its_id(client, &step).await?;
+                Ok((!is_harmless).then(|| as_declined(&step)))
+            };
+            for found in call_each(part, LOOKUPS_IN_FLIGHT, unused).await {
+                unless_unanswered(found)?.map_or(Ok(()), |name| self.gate.refuse(&name))?;
+            }
+        }
+    }
+
+    fn is_from_earlier_ledger(&self, step: &PaymentStep) -> bool {
         let lines = || [as_declined(step), as_conflict(step)].into_iter().chain(as_unheld(step));
         !self.earlier.is_empty() && lines().any(|it| self.earlier.contains(&it))
     }
 
     /// Fails unless this ledger has refused each of these transfers for good too.
-    pub async fn check(&self, client: &Client, steps: Vec<PaymentStep>) -> Result<()> {
+    async fn check_suspects(&self, client: &Client, steps: Vec<PaymentStep>) -> Result<()> {
         let danger = async |step: PaymentStep| {
             if only_uses_up_its_id(client, &step).await? {
                 return Ok(None);
@@ -105,42 +165,10 @@ impl Unpaid {
             Ok::<_, CallError>(danger.map(|it| format!("{} {it}", text::of_id(step.payment.id))))
         };
         let dangers = call_each(steps, LOOKUPS_IN_FLIGHT, danger).await;
-        self.refuse(dangers.into_iter().collect())
+        self.refuse(unless_unanswered(dangers.into_iter().filter_map(Result::transpose).collect())?)
     }
 
-    /// The same for a return.
-    pub async fn check_follow_up(
-        &self,
-        client: &Client,
-        id: TransferId,
-        step: FollowUp,
-    ) -> Result<()> {
-        let FollowUp::Return(return_id, amount, _) = step else { return Ok(()) };
-        let name = as_declined_return(id, return_id);
-        if !self.earlier.contains(&name) {
-            return Ok(());
-        }
-        let danger = async {
-            let Some(payment) = look_up(client, id).await? else { return Ok(Some(UNUSED)) };
-            let is_it = |kind| matches!(kind, StepKind::Return(it, _) if it == return_id);
-            if let Some((_, result)) = payment.steps.iter().find(|it| is_it(it.0)) {
-                return Ok((result.outcome == StepOutcome::Settled).then_some(PAID));
-            }
-            // A return of 1 from a blocked account is how its ID is used up.
-            let payee = client.balance(payment.terms.payment.first_leg().credit).await?;
-            let is_blocked =
-                matches!(payee, BalanceAnswer::Account(it) if it.status != AccountStatus::Open);
-            Ok((amount.get() != 1 || !is_blocked).then_some(UNUSED))
-        };
-        self.refuse(danger.await.map(|it| vec![it.map(|it| format!("{name} {it}"))]))
-    }
-
-    fn refuse(&self, dangers: Result<Vec<Option<String>>, CallError>) -> Result<()> {
-        let mut dangers: Vec<_> = match dangers {
-            Ok(dangers) => dangers.into_iter().flatten().collect(),
-            Err(CallError::LedgerChanged(change)) => return Err(change.into()),
-            Err(CallError::NoAnswer(error)) => bail!("nothing was sent: {}", error.last),
-        };
+    fn refuse(&self, mut dangers: Vec<String>) -> Result<()> {
         if let more @ 1.. = dangers.len().saturating_sub(NAMED_MAX) {
             dangers.splice(NAMED_MAX.., [format!("and {more} more")]);
         }
@@ -160,6 +188,9 @@ impl Unpaid {
 
     /// Notes the transfer if the reply says that it will never be paid under its ID.
     pub fn note(&mut self, step: &PaymentStep, reply: &Reply) {
+        if *reply == Reply::Conflict || is_decline(reply) || is_paid_or_held(reply) {
+            self.gate.count_answer();
+        }
         if *reply == Reply::Conflict {
             self.write(&as_conflict(step));
         } else if is_decline(reply) {
@@ -167,18 +198,10 @@ impl Unpaid {
         }
     }
 
-    /// Notes a return if the reply declines it.
-    pub fn note_follow_up(&mut self, id: TransferId, step: FollowUp, reply: &Reply) {
-        if let FollowUp::Return(return_id, ..) = step
-            && is_decline(reply)
-        {
-            self.write(&as_declined_return(id, return_id));
-        }
-    }
-
     /// Notes a transfer if `twin`, which has its ID, accounts and amount, is a hold that has not settled
     /// in full. What is not posted of that may be paid under another ID.
     pub fn note_twin(&mut self, step: &PaymentStep, twin: &PaymentHistory) {
+        self.gate.count_answer();
         let is_paid = matches!(twin.state().outcome, StepOutcome::Settled)
             && twin.state().amount == step.payment.first_leg().amount;
         if matches!(twin.terms.action, StepAction::Hold(..)) && !is_paid {
@@ -193,6 +216,7 @@ impl Unpaid {
 
     /// Makes the notes durable. A failure must not keep the outcomes from the user.
     pub fn save(self) {
+        let mut is_saved = true;
         for Notes { path, file } in self.copies {
             if let Some(Err(error)) = file.map(|file| sync(&file?, &path)) {
                 remark(format!(
@@ -200,7 +224,11 @@ impl Unpaid {
                      file will not keep this command from paying them.",
                     path.display()
                 ));
+                is_saved = false;
             }
+        }
+        if is_saved {
+            self.gate.note_run();
         }
     }
 }
@@ -221,6 +249,34 @@ impl Notes {
     }
 }
 
+/// Gives each line's ledger ID and the rest of it to `take`. A missing file has no lines.
+fn read_lines(path: &Path, mut take: impl FnMut(Uuid, &str)) -> io::Result<()> {
+    // A service's account may have a home that it cannot enter.
+    if !path.exists() {
+        return Ok(());
+    }
+    for line in BufReader::new(File::open(path)?).split(b'\n') {
+        // A line that a crash has torn was never reported.
+        let mut line = line?;
+        // An editor may have added a byte-order mark or saved UTF-16, after which more was appended.
+        line.retain(|&byte| byte != 0 && byte.is_ascii());
+        if let Some((ledger, note)) = String::from_utf8_lossy(&line).split_once(' ')
+            && let Ok(ledger) = ledger.parse()
+        {
+            take(ledger, note.trim());
+        }
+    }
+    Ok(())
+}
+
+fn unless_unanswered<T>(answer: Result<T, CallError>) -> Result<T> {
+    match answer {
+        Ok(answer) => Ok(answer),
+        Err(CallError::LedgerChanged(change)) => Err(change.into()),
+        Err(CallError::NoAnswer(error)) => bail!("nothing was sent: {}", error.last),
+    }
+}
+
 /// The file and the directories above it may be new, unless they are unreadable or on another file system.
 fn sync(file: &File, path: &Path) -> io::Result<()> {
     file.sync_all()?;
@@ -234,8 +290,18 @@ fn state_home() -> Option<PathBuf> {
     named.or_else(|| Some(env::home_dir()?.join(".local/state")))
 }
 
+/// The payment that has moved or held the row's money under other terms, as when the file was sent
+/// before with another choice of `--references`. Whoever is told that it is not paid may pay it twice.
+pub async fn twin_of(
+    client: &Client,
+    row: &PaymentStep,
+) -> Result<Option<PaymentHistory>, CallError> {
+    let found = paid_or_held(client, *row).await?;
+    Ok(found.filter(|it| it.terms.payment.first_leg() == row.payment.first_leg()))
+}
+
 /// The payment that has this step's ID, if that has moved money or holds it, and the caller may see it.
-pub async fn paid_or_held(
+async fn paid_or_held(
     client: &Client,
     step: PaymentStep,
 ) -> Result<Option<PaymentHistory>, CallError> {
@@ -270,8 +336,13 @@ fn is_decline(reply: &Reply) -> bool {
     }
 }
 
-fn as_declined_return(id: TransferId, return_id: ReturnId) -> String {
-    format!("{} return {}", text::of_id(id), text::of_return_id(return_id))
+fn is_paid_or_held(reply: &Reply) -> bool {
+    match reply {
+        Reply::Payment(reply) if let PaymentReply::Decided { result, .. } = **reply => {
+            matches!(result.outcome, StepOutcome::Settled | StepOutcome::Held)
+        }
+        reply => matches!(reply, Reply::Decided { outcome: Outcome::Settled, .. }),
+    }
 }
 
 fn as_declined(step: &PaymentStep) -> String {
