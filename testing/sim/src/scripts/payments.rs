@@ -42,6 +42,7 @@ scripts![
     gateway_that_hears_one_of_the_slow_clocks_lets_no_deadline_pass: FirstRules,
     payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks: FirstRules,
     wrong_clock_at_the_witness_is_reported_and_stops_no_hold_after_a_restart: FirstRules,
+    lone_site_that_was_suspended_lets_no_deadline_pass: FirstRules,
     hold_outlasts_a_power_loss_and_a_site: FirstRules,
     old_transfer_is_returned_from_the_archive: FirstRules,
     plain_transfer_and_lookup_meet_the_id_of_a_hold: FirstRules,
@@ -412,6 +413,33 @@ fn wrong_clock_at_the_witness_is_reported_and_stops_no_hold_after_a_restart(worl
         expect_outcome(world, call, Settled);
     }
     world.set_wall_clock(W.id(), 0, 100);
+}
+
+/// Its machines' clocks all but stand still, so they notice nothing.
+fn lone_site_that_was_suspended_lets_no_deadline_pass(world: &mut World) {
+    super::degraded::lose_site_b(world);
+    switch(world);
+    world.stop_load();
+    world.wait_about_a_second();
+    let set_clocks = |world: &mut World, lead_ms, percent: u32| {
+        for node in (A & world.setup.nodes).iter() {
+            world.set_clock_rate(node, percent);
+            world.set_wall_clock(node, lead_ms, percent.into());
+        }
+    };
+    set_clocks(world, 0, 1);
+    world.pause(A, ms(900));
+    world.run(ms(900));
+    set_clocks(world, -891, 100);
+    let call = pay_at_within(world, A1, -300);
+    world.expect("the call is answered", |world| world.clients.reply(call).is_some());
+    if !matches!(world.clients.reply(call), Some(Reply::Retry(_))) {
+        expect_outcome(world, call, Declined(ledger::DeclineReason::DeadlinePassed));
+    }
+    set_clocks(world, 0, 100);
+    world.run(ms(1_500));
+    let call = pay_at_within(world, A1, 60_000);
+    expect_outcome(world, call, Settled);
 }
 
 fn many_holds_expire_at_once_in_an_idle_cluster(world: &mut World) {

@@ -53,9 +53,18 @@ impl Heard {
         self.nearest_to(time).0.abs_diff(time.0)
     }
 
-    /// Whether it is close enough that the time can be used once this clock is gone.
-    pub fn confirms(&self, time: Timestamp) -> bool {
+    /// Whether it may be close enough that the time can be used once this clock is gone.
+    pub fn allows(&self, time: Timestamp) -> bool {
         self.distance_ms(time) <= LEAD_MAX_MS
+    }
+
+    /// A slow report can contradict a time, but it fits too many to speak for one.
+    pub fn is_prompt(&self) -> bool {
+        self.slack_ms.is_none_or(|it| it <= LEAD_MAX_MS)
+    }
+
+    pub fn confirms(&self, time: Timestamp) -> bool {
+        self.is_prompt() && self.allows(time)
     }
 
     pub fn agrees_with(&self, time: Timestamp) -> bool {
@@ -81,15 +90,19 @@ impl Estimate {
         carried: Option<Heard>,
         ledger_time: Timestamp,
     ) -> Option<Self> {
-        let is_prompt = |it: &&Heard| it.slack_ms.is_none();
+        let is_prompt = |it: &&Heard| it.is_prompt();
         if clocks.iter().filter(is_prompt).filter(|it| it.may_reach(ledger_time)).count() >= 2 {
             clocks.retain(|it| it.may_reach(ledger_time));
         }
         clocks.sort_unstable_by_key(|it| it.time);
-        let (median, _) =
+        let (median, count) =
             middle(clocks.iter().filter(is_prompt)).filter(|&(_, count)| count >= 2)?;
         let agreeing = clocks.iter().filter(|it| it.agrees_with(median));
-        let site_agrees = |is_own| agreeing.clone().any(|it| it.is_in_own_site == is_own);
+        let takes_a_side = |it: &&Heard| {
+            it.is_prompt() || !witness.is_some_and(|witness| it.agrees_with(witness.time))
+        };
+        let site_agrees =
+            |is_own| agreeing.clone().filter(takes_a_side).any(|it| it.is_in_own_site == is_own);
         let has_confirmed_clock = agreeing.clone().any(|it| it.is_confirmed && it.confirms(median));
         let is_confirmed = has_confirmed_clock || site_agrees(true) && site_agrees(false);
         let outvotes_one_clock =
@@ -107,12 +120,19 @@ impl Estimate {
             }
         }
         // Of only two clocks, nothing shows which is wrong.
-        if let [_, later] = clocks[..] {
+        if count == 2
+            && let Some(later) = clocks.iter().rfind(is_prompt)
+            && clocks.iter().all(|it| it.is_prompt() || it.allows(later.time))
+        {
             estimate = estimate.with(later.time);
         }
         for is_own in [true, false] {
             let site = clocks.iter().filter(|it| it.is_in_own_site == is_own);
-            let Some(time) = opinion(site.clone(), median) else { continue };
+            let site = site.filter(|it| it.is_prompt() || !it.allows(median));
+            let by_prompt_clocks = opinion(site.clone().filter(is_prompt), median);
+            let Some(time) = by_prompt_clocks.or_else(|| opinion(site.clone(), median)) else {
+                continue;
+            };
             let has_support = witness.map_or(!has_confirmed_clock, |it| {
                 it.agrees_with(time) && it.distance_ms(time) < it.distance_ms(median)
             });

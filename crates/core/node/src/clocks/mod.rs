@@ -16,6 +16,7 @@
 
 mod estimate;
 mod steady;
+mod unchecked;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ use service::NodeStatus;
 pub(crate) use self::estimate::Doubt;
 use self::estimate::{Cause, Estimate, Heard, TOLERANCE_MS};
 use self::steady::{STEP_MAX_MS, SteadyClock};
+pub(crate) use self::unchecked::{Batch, UncheckedSteps};
 use self::witness::{Agreement, CarriedTime};
 use crate::{ClockReport, Time};
 
@@ -80,6 +82,10 @@ pub(crate) struct Clocks {
     first_answer_due: Option<Time>,
     /// See [`ClockReport::is_confirmed`].
     is_confirmed: bool,
+    /// Whether another location has contradicted this clock since it was last confirmed.
+    is_contradicted: bool,
+    /// When the latest question that the witness has answered was sent.
+    answered_until: Time,
     /// When a jump was last taken for a correction. The witness's earlier answers are about another time.
     corrected_at: Time,
     /// Whether there was no time at the last tick, for lack of the witness's clock.
@@ -201,7 +207,7 @@ impl Clocks {
             self.steady.iter_mut().for_each(|steady| steady.set(time));
             self.corrected_at = now;
             self.carried.forget();
-            self.agreed = None;
+            (self.agreed, self.is_contradicted) = (None, false);
             (reading.steady_clock, reading.is_confirmed, self.is_confirmed) = (time, false, false);
         }
         self.own = Some((me, reading));
@@ -249,7 +255,11 @@ impl Clocks {
     /// The witness is enough for that if nothing spoke for the time before the jump, or if the jump is so
     /// small that it would be followed anyway.
     fn witness_to(&self, jumped: Reading) -> Option<Timestamp> {
-        let time = self.witness?.0.advanced_to(jumped.heard_at).steady_clock;
+        // An answer that was long on its way looks like a clock that has been set back.
+        let can_tell =
+            |round_trip| round_trip <= ROUND_TRIP_MAX.max(Time::from_millis(jumped.jump_ms() / 2));
+        let time =
+            self.witness.filter(|it| can_tell(it.1))?.0.advanced_to(jumped.heard_at).steady_clock;
         let was_unfounded =
             !jumped.is_confirmed || self.ledger_time >= later(jumped.steady_clock, TOLERANCE_MS);
         ((was_unfounded || jumped.jump_ms() <= STEP_MAX_MS)
@@ -259,7 +269,6 @@ impl Clocks {
 
     /// Notes whether this node's clock is confirmed. Returns the question for the witness, if one is due.
     pub fn review(&mut self, now: Time) -> Option<ClockReport> {
-        let (_, own) = self.own?;
         self.confirm_own(now);
         let estimate =
             Estimate::of(self.heard(Reading::believed, now), None, None, self.ledger_time);
@@ -280,8 +289,8 @@ impl Clocks {
         let delay = if is_needed { Time::ZERO } else { CHECK_WITNESS_EVERY - ASK_WITNESS_EVERY };
         (estimate.is_some() && now >= self.ask_witness_at + delay).then(|| {
             self.ask_witness_at = now + ASK_WITNESS_EVERY;
-            self.report_with(self.witness_to_echo.map(|it| it.at(now)), own.wall_clock, now)
-        })
+            self.question(now)
+        })?
     }
 
     fn confirm_own(&mut self, now: Time) {
@@ -295,21 +304,26 @@ impl Clocks {
             || !self.needs_other_site
                 && self.hear_witness(now).is_some_and(|it| it.is_confirmed || it.confirms(own));
         let confirming = elsewhere().filter(|it| it.confirms(own));
-        let (nearest, count) =
-            (confirming.min_by_key(|it| it.distance_ms(own)), elsewhere().count());
+        let (nearest, count) = (
+            confirming.min_by_key(|it| it.distance_ms(own)),
+            elsewhere().filter(|it| !it.allows(own)).count(),
+        );
         self.is_confirmed = match nearest {
             _ if self.objection_to(own, now).is_some() || nearest.is_none() && count >= 2 => {
                 self.carried.forget();
                 false
             }
-            Some(Heard { time, slack_ms, .. }) => {
-                if slack_ms.is_none() && self.witness.is_some() {
+            Some(Heard { time, .. }) => {
+                if self.witness.is_some() {
                     self.carried.set(time, now);
                 }
                 true
             }
             None => self.keeps_step_with_witness(own, otherwise, now).unwrap_or(otherwise),
         };
+        let witness = self.hear_witness(now).filter(|_| !self.needs_other_site);
+        self.is_contradicted = !self.is_confirmed
+            && (self.is_contradicted || count >= 2 || witness.is_some_and(|it| !it.allows(own)));
     }
 
     /// Whether `own` has not drifted since another location confirmed it, if the witness can tell.
@@ -319,7 +333,7 @@ impl Clocks {
         is_confirmed: bool,
         now: Time,
     ) -> Option<bool> {
-        let witness = self.hear_witness(now)?;
+        let witness = self.hear_witness(now).filter(Heard::is_prompt)?;
         match self.carried.hear(now) {
             // It is the witness's monotonic clock that is wrong.
             Some(carried) if !carried.confirms(own) && witness.confirms(own) => {
@@ -339,11 +353,38 @@ impl Clocks {
     /// would both sites, before the witness could object.
     fn lacks_witness_for(&self, estimate: Estimate, now: Time) -> bool {
         let leaps = estimate.earliest > later(self.ledger_time, LEAD_MAX_MS);
-        leaps && self.first_answer_due.is_some_and(|due| now < due)
-            || !self.needs_other_site
-                && !estimate.is_confirmed
-                && self.witness.is_none()
-                && self.all().all(|(node, ..)| self.own_site.has(node))
+        let is_first = leaps && self.first_answer_due.is_some_and(|due| now < due);
+        if is_first || self.readings.keys().any(|&it| !self.own_site.has(it)) {
+            return is_first;
+        }
+        // Slow reports would hide the difference that prompt ones have shown.
+        let hides_dispute = self.is_contradicted
+            && !estimate.is_disputed()
+            && !self.readings.values().any(|it| it.is_confirmed)
+            && !self.hear_witness(now).is_some_and(|it| it.is_prompt());
+        let is_unfounded = !estimate.is_confirmed
+            && self.witness.is_none()
+            && self.all().all(|(node, ..)| self.own_site.has(node));
+        hides_dispute
+            || !self.needs_other_site && (is_unfounded || self.answered_until < self.jumped_at)
+    }
+
+    /// A step that arrived after this must wait for the witness's next answer. A lone site's machines may have
+    /// been suspended with both their clocks, and nothing else would show that its deadline has passed.
+    pub fn checked_until(&self) -> Time {
+        if self.needs_other_site || self.witness.is_none() {
+            Time::MAX
+        } else {
+            self.answered_until
+        }
+    }
+
+    pub fn question(&self, now: Time) -> Option<ClockReport> {
+        Some(self.report_with(
+            self.witness_to_echo.map(|it| it.at(now)),
+            self.own?.1.wall_clock,
+            now,
+        ))
     }
 
     /// The witness's answer to a question, unless it has not read its clock since a pause.
@@ -372,6 +413,13 @@ impl Clocks {
     pub fn receive_answer(&mut self, answer: ClockReport, now: Time) {
         let time = round_trip(answer.echo, self.incarnation, now);
         if let Some(time) = time.filter(|&it| it <= SLOW_ROUND_TRIP_MAX) {
+            self.answered_until = self.answered_until.max(now.saturating_sub(time));
+            let heard = Heard::of_witness(answer.wall_clock, time);
+            if !heard.is_prompt()
+                && self.hear_witness(now).is_some_and(|it| it.is_prompt() && heard.allows(it.time))
+            {
+                return;
+            }
             // A fast clock seems right if its question has been delayed.
             let is_confirmed = answer.is_confirmed && time <= ROUND_TRIP_MAX;
             self.witness = Some((Reading { is_confirmed, ..Reading::of(answer, now) }, time));

@@ -126,6 +126,12 @@ fn a_leader_has_no_time_without_a_recent_reading_of_another_clock() {
 const DAY: i64 = 86_400_000;
 const STEP: Time = Time::from_millis(50);
 
+fn delay(report: &mut ClockReport, round_trip: Time) {
+    report.echo = report.echo.map(|(of, at)| (of, at - round_trip));
+    report.wall_clock.0 -= round_trip.as_millis() as u64 / 2;
+    report.steady_clock.0 -= round_trip.as_millis() as u64 / 2;
+}
+
 /// Nodes 0 to 2 are one site, and 3 to 5 the other.
 struct Cluster {
     nodes: [Option<Clocks>; 6],
@@ -134,6 +140,9 @@ struct Cluster {
     now: Time,
     /// The round trip between the sites.
     link: Time,
+    /// The nodes whose reports it delays, and the round trip to the witness.
+    behind_link: std::ops::Range<u8>,
+    witness_link: Time,
     serves_alone: bool,
     /// How far the witness's clock is ahead, if it answers.
     witness_lead_ms: Option<i64>,
@@ -151,6 +160,8 @@ impl Cluster {
             leads_ms,
             now: Time::from_secs(60),
             link: Time::ZERO,
+            behind_link: 0..6,
+            witness_link: Time::ZERO,
             serves_alone: false,
             witness_lead_ms: Some(0),
             witness: Clocks::new(1),
@@ -190,20 +201,17 @@ impl Cluster {
                         Timestamp(right.0.saturating_add_signed(lead)),
                         now,
                     );
-                    clocks.receive_answer(
-                        witness.answer(NodeId(me), question, now).unwrap(),
-                        self.now,
-                    );
+                    let mut answer = witness.answer(NodeId(me), question, now).unwrap();
+                    delay(&mut answer, self.witness_link);
+                    clocks.receive_answer(answer, self.now);
                 }
                 let peers = (0..6).filter(|&to| to != me);
                 reports
                     .extend(peers.map(|to| (me, to, clocks.report(NodeId(to), wall_clock, now))));
             }
             for (from, to, mut report) in reports {
-                if from / 3 != to / 3 {
-                    report.echo = report.echo.map(|(of, at)| (of, at - self.link));
-                    report.wall_clock.0 -= self.link.as_millis() as u64 / 2;
-                    report.steady_clock.0 -= self.link.as_millis() as u64 / 2;
+                if from / 3 != to / 3 && [from, to].iter().any(|it| self.behind_link.contains(it)) {
+                    delay(&mut report, self.link);
                 }
                 self.nodes[usize::from(to)]
                     .iter_mut()
@@ -735,8 +743,67 @@ fn a_witness_that_starts_with_the_time_of_the_last_stop_delays_nothing() {
     cluster.expect(0, None);
 }
 
+#[test]
+fn slow_reports_neither_confirm_a_sites_wrong_clocks_nor_hide_prompt_ones() {
+    for lead in [900, -900, 1_400] {
+        for (behind_link, witness_lead_ms) in [(5..6, Some(0)), (0..6, Some(0)), (0..6, None)] {
+            let cluster = Cluster::start([lead, lead, lead, 0, 0, 0]);
+            let mut cluster =
+                Cluster { link: Time::from_secs(3), behind_link, witness_lead_ms, ..cluster };
+            cluster.expect_no_wrong_outcome();
+            cluster.nodes[3..].fill_with(|| None);
+            (cluster.serves_alone, cluster.witness_lead_ms) = (true, Some(0));
+            for seconds in [3, 0] {
+                cluster.witness_link = Time::from_secs(seconds);
+                cluster.expect_no_wrong_outcome();
+            }
+            cluster.expect(lead.min(0), (lead > 1_100).then_some(Cause::SitesDisagree));
+        }
+    }
+}
+
+#[test]
+fn slow_reports_do_not_choose_between_the_only_two_prompt_clocks() {
+    let mut cluster = Cluster::start([0, -900, 0, 0, 0, 0]);
+    (cluster.nodes[2], cluster.link, cluster.witness_lead_ms) = (None, Time::from_secs(3), None);
+    cluster.expect_no_wrong_outcome();
+}
+
+#[test]
+fn a_slow_answer_of_the_witness_confirms_no_jump_back() {
+    let mut cluster = Cluster { witness_link: Time::from_secs(3), ..Cluster::left_alone() };
+    cluster.run();
+    cluster.drift(1, -1_500, false);
+}
+
+#[test]
+fn sites_that_start_beside_a_slow_link_need_no_witness_and_ignore_a_wrong_one() {
+    for witness_lead_ms in [None, Some(0), Some(DAY), Some(-DAY)] {
+        let (nodes, witness) = ([(); 6].map(|()| Some(Clocks::new(2))), Clocks::new(2));
+        let link = Time::from_millis(600);
+        Cluster { nodes, witness, witness_lead_ms, link, ..Cluster::start([0; 6]) }.expect(0, None);
+    }
+}
+
+#[test]
+fn a_lone_site_whose_counters_have_jumped_has_no_time_until_it_has_asked_the_witness() {
+    let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::left_alone() };
+    cluster.now += Time::from_millis(DAY as u64);
+    cluster.drift(1, DAY, true);
+    cluster.witness_lead_ms = Some(0);
+    cluster.expect(0, Some(Cause::SitesDisagree));
+}
+
 mod known_issues {
     use super::*;
+
+    /// The nodes see the same if their clocks are right, and the delay is longer in the other direction.
+    #[test]
+    #[should_panic(expected = "the time is off by")]
+    fn a_site_that_starts_wrong_and_hears_only_slow_reports_decides_no_deadline() {
+        Cluster { witness_link: Time::from_secs(3), ..Cluster::start_alone(900) }
+            .expect_no_wrong_outcome();
+    }
 
     /// The nodes see the same if every clock started behind and was set right, and must then follow.
     #[test]

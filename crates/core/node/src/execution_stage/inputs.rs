@@ -147,10 +147,12 @@ impl ExecutionStage {
             // This holds for its own gateway's requests too.
             _ if replicator.is_retired() || replicator.holds_lost_commits() => {}
             Message::Replication(_) => unreachable!("replication keeps its packets for itself"),
-            Message::Commands(partition, batch, check) => match replicas.get_mut(&partition) {
-                Some(replica) => replica.receive_commands(batch, check, outbox),
-                None => outbox.dropped(&batch),
-            },
+            Message::Commands(partition, batch, check) => {
+                let batch = (partition, batch, check);
+                if let Some(batch) = self.unchecked_steps.pass(batch, &self.clocks, outbox.now) {
+                    self.receive_commands(batch);
+                }
+            }
             // They are taken in the poll, where their cache misses overlap.
             Message::Queries(messages) => outbox.local.extend(messages.into_iter().map(Into::into)),
             // The machine that is at fault may be the other one, so this one does not halt.
@@ -203,6 +205,13 @@ impl ExecutionStage {
             Message::History(status) => self.offloading.heard(from, status, outbox.now),
             Message::Copying(progress) => self.state_transfers.heard(from, progress, outbox.now),
             Message::SiteEvidence(site, evidence) => self.fallbacks.receive(site, evidence),
+        }
+    }
+
+    pub(super) fn receive_commands(&mut self, (partition, batch, check): crate::clocks::Batch) {
+        match self.replicas.get_mut(&partition) {
+            Some(replica) => replica.receive_commands(batch, check, &mut self.outbox),
+            None => self.outbox.dropped(&batch),
         }
     }
 

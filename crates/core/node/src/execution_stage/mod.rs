@@ -15,7 +15,7 @@ use service::Status;
 
 pub use self::poll::Scope;
 use self::utilisation::Utilisation;
-use crate::clocks::Clocks;
+use crate::clocks::{Clocks, UncheckedSteps};
 use crate::disk::Checkpoint;
 use crate::exchange::Exchange;
 use crate::gateway::{FullQueues, Gateway};
@@ -35,6 +35,7 @@ pub struct ExecutionStage {
     replicas: Replicas,
     exchange: Exchange,
     clocks: Clocks,
+    unchecked_steps: UncheckedSteps,
     /// The latest epoch that the other leaders have been told of, by this node or by one of them.
     announced: Epoch,
     /// The partitions that have moved off this node, and whose replicas have yet to be dropped.
@@ -80,6 +81,7 @@ impl ExecutionStage {
             replicas,
             exchange: Exchange::default(),
             clocks: Clocks::new(incarnation),
+            unchecked_steps: UncheckedSteps::default(),
             announced: Epoch::default(),
             leaving: Vec::new(),
             gateway: Gateway::new(config.me, incarnation, config.placement),

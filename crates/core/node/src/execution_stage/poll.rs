@@ -76,6 +76,7 @@ impl ExecutionStage {
         self.deliver_local();
         self.outbox.send_batches();
         self.deliver_local();
+        self.check_steps();
         self.propose()?;
         for replica in self.replicas.values() {
             self.replicator.want_applied(group(replica.id), replica.awaits_applied());
@@ -100,6 +101,15 @@ impl ExecutionStage {
         let serves_alone = self.replicator.grant_holder().map(Location::Site) == Some(location);
         self.clocks.note_sites(topology.at(location), !serves_alone);
         self.clocks.note_own(me, self.outbox.wall_clock, self.outbox.now);
+    }
+
+    fn check_steps(&mut self) {
+        while let Some(batch) = self.unchecked_steps.release(&self.clocks) {
+            self.receive_commands(batch);
+        }
+        if let Some(question) = self.unchecked_steps.question(&self.clocks, self.outbox.now) {
+            self.outbox.send(self.replicator.topology().witness(), Message::Clock(question));
+        }
     }
 
     fn check_memory(&self) -> Result<(), Halt> {
