@@ -16,8 +16,12 @@ Every open proposal loses its approval after a loss. `approvals on` and `off` re
 
 A loss that took the rules back too is [security-402](security-402-earlier-rules-end-the-two-person-rule.md).
 
+## Why the rest stays
+The backup and the host's files are then the same as if the rule had never been turned on. In that history the new ledger must begin without it, for its only operator could not turn it off again.
+
 ## Tests
 `a_loss_neither_turns_the_two_person_rule_off_nor_revives_a_cancelled_approval`, and `a_restore_keeps_the_eviction_threshold_and_the_revocations_that_its_host_made_after_the_backup`.
+`a_restore_keeps_the_two_person_rule_that_another_host_has_turned_on` is expected to fail.
 
 ## Cost
 Approved proposals must be approved again.

@@ -28,5 +28,8 @@ We have not found which step holds a node up. Such elections depend on the sched
 ## Test
 `large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry`. Without the fix, its eight calls logged 32 copies in 600 ms.
 
+`no_proposal_makes_an_entry_heavier_than_a_full_one_of_transfers` is expected to fail. It shows only the likely cause of the rest: the largest proposal is nearly twice a full entry.
+To split it would need new rules, and a lower limit would refuse files that the manual allows.
+
 ## Cost
 If the command of a proposal over 2 KB is lost, its client repeats it after 1.5 s, as for a batch of openings.

@@ -718,3 +718,27 @@ fn a_backup_survives_node_failures_and_an_interrupted_one_damages_nothing() {
     assert_eq!(dir.succeed(CHECK)["contents"]["accounts"], 201_000);
     load.keeps_the_promises();
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The operator takes a revocation out, and signs the manifest again.
+    #[test]
+    #[should_panic(expected = "the false backup has passed")]
+    fn one_operator_cannot_sign_a_false_backup() {
+        let dir = three_banks();
+        dir.succeed("certs revoke --member 7 --timeout 60 --cluster lab.json");
+        dir.succeed(TAKE);
+        let path = dir.path().join("backups/000001/manifest.json");
+        let mut file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        file["backup"]["policy"]["revoked"] = json!({});
+        let (text, key) = (file["backup"].to_string(), dir.cluster().operator);
+        let signature =
+            config::DocumentSigner::load(&key).unwrap().sign("backup manifest", text.as_bytes());
+        file["signature"] =
+            String::from_iter(signature.unwrap().iter().map(|it| format!("{it:02x}"))).into();
+        file["checksum"] = sha256(text).into();
+        fs::write(&path, file.to_string()).unwrap();
+        assert!(dir.spawn(CHECK).finish().0 != Some(0), "the false backup has passed");
+    }
+}

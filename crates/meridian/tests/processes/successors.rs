@@ -336,6 +336,18 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "the restore has turned the rule off")]
+    fn a_restore_keeps_the_two_person_rule_that_another_host_has_turned_on() {
+        let dir = three_banks();
+        lose(&dir, true, || {
+            shell(&dir, "cp lab.json other.json");
+            dir.succeed("approvals on --timeout 60 --cluster other.json");
+        });
+        let rule = &yes(&dir, "approvals list --timeout 60")["two_person"];
+        assert!(rule == true, "the restore has turned the rule off");
+    }
+
+    #[test]
     #[should_panic(expected = "the older backup was restored unasked")]
     fn a_host_that_took_no_backup_notices_that_the_newest_was_deleted() {
         let dir = three_banks();

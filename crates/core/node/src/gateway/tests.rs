@@ -234,8 +234,8 @@ fn in_a_lasting_overload_no_call_waits_for_the_queues_deadline() {
     }
 }
 
-#[test]
-fn large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry() {
+/// Sends eight proposals of 2 MB, and returns the weight of each command that goes to the log.
+fn weights_of_large_proposals() -> Vec<usize> {
     let mut fixture = Fixture::with_calls(0, LEADER);
     fixture.config.tuning = Tuning::default();
     fixture.gateway.note_rules(Rules::NEWEST);
@@ -253,9 +253,14 @@ fn large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry(
         }
     }
     fixture.run_until(fixture.config.tuning.resend_after * 3);
-    let batch = fixture.output().0.concat();
-    assert_eq!(batch.len(), 1);
-    assert!(batch[0].weight() >= fixture.config.tuning.bounds.full_entry_weight);
+    fixture.output().0.concat().iter().map(|it| it.weight()).collect()
+}
+
+#[test]
+fn large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry() {
+    let weights = weights_of_large_proposals();
+    assert_eq!(weights.len(), 1);
+    assert!(weights[0] >= Tuning::default().bounds.full_entry_weight);
 }
 
 #[test]
@@ -661,4 +666,17 @@ fn full_disks_take_only_a_few_large_proposals_but_every_cancellation() {
     let propose = || ledger::ProposalStep::Propose { acts: acts.clone(), seconds: 1 };
     assert_eq!([(); 3].map(|()| is_logged(propose())), [true, true, false]);
     assert!(is_logged(ledger::ProposalStep::Cancel(Default::default())));
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Elections on a starved machine depend on its scheduler, so this shows only their likely cause.
+    #[test]
+    #[should_panic(expected = "every replica must take it in one step")]
+    fn no_proposal_makes_an_entry_heavier_than_a_full_one_of_transfers() {
+        let (weight, full) =
+            (weights_of_large_proposals()[0], Tuning::default().bounds.full_entry_weight);
+        assert!(weight <= full, "every replica must take it in one step");
+    }
 }
