@@ -1,6 +1,6 @@
 # security-463: A revocation by name misses the certificates of an abandoned successor
 
-**Status:** Partly fixed. The keys that a restore makes for nodes are refused, also after a recovery ([security-513](security-513-a-recovery-admits-an-abandoned-restores-keys.md)).
+**Status:** Partly fixed. A restore's keys are refused, also after a recovery ([security-513](security-513-a-recovery-admits-an-abandoned-restores-keys.md)).
 
 **Found by:** A model that listed what the manual admits.
 
@@ -14,16 +14,19 @@ A restore issues every node a key under the same authority, in the new ledger's 
 A node refuses a peer whose generation is over 512 beyond any that its ledger's ID and the revocations explain. The news of a successor comes earlier in the handshake, and still arrives.
 A node whose own certificate looks the same makes no such check, since it has missed a revocation and needs its peers.
 
+A caller's certificate of such a generation is refused once its holder has been revoked by name. The answer is 503, and not 401: after a real restore, callers reach old nodes with just such certificates, and must go on to the new ones.
+
 ## What remains
 - The certificate of an abandoned `--for-recovery` is within that margin, because the witness's later certificates from that host follow it. Another host's revocation by name misses it.
   A range up to the end of the ledger's generations would cover it, but also the certificate of the next real recovery, which is issued while no node can be asked.
-- Callers' certificates are not checked. After a real restore they call the old nodes with just such certificates, and must be told which ledger answers, not that their key is invalid.
+  An offline host has the same inputs before the revocation and after it. So only a clock could tell the two certificates apart, and generations exist to do without clocks.
+  Nor can nodes refuse every such certificate: it replaces the witness's on that host, so the next `pack` gives it to the true witness.
 - A random serial number of `eb8aab4` that no host and no node knows of is covered by no name.
 
 `--serial` revokes each of these.
 
 ## Tests
-`the_keys_of_a_restore_that_was_abandoned_are_no_peers_of_the_ledger_that_goes_on` failed without the fix, on real processes.
+`the_keys_of_a_restore_that_was_abandoned_are_no_peers_of_the_ledger_that_goes_on` and `a_revocation_by_name_shuts_out_the_key_that_an_abandoned_restore_gave_an_operator` failed without the fix, on real processes.
 `a_revocation_by_name_covers_the_witness_of_an_abandoned_recovery` is expected to fail.
 
 ## Cost

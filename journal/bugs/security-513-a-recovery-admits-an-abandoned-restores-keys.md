@@ -14,10 +14,12 @@ Nodes refuse a key whose generation is beyond their ledger's. The recovery's ID 
 A recovery adds the old and the new ledger ID to `recoveries` in each cluster file. No ledger took over between the two, so nodes go on refusing the generations in that gap.
 Each pair is true by itself, so a file that lacks one shuts nobody out. A plain list of earlier IDs would, if it had missed a ledger.
 
-`machines refresh` learns the pair unless the loss is `unknown`, which it also is if the host has missed a ledger. Then a machine that is packed on a refreshed host lacks it, unless the cluster file was copied there.
+Data nodes report their pairs in the status, and every command that updates a cluster file's machines takes them. At first `machines refresh` derived the pair by itself, which it cannot after an unknown loss.
+The witness's pairs are ignored, because a false one would make a new machine refuse its peers.
 
 ## Tests
 `the_keys_of_an_abandoned_restore_are_still_refused_after_a_recovery` was expected to fail. `the_keys_of_a_restore_that_was_abandoned_are_no_peers_of_the_ledger_that_goes_on` now runs a recovery too, on real processes, and failed without the fix.
+So did `a_host_that_missed_two_recoveries_learns_which_ledgers_were_abandoned_between_them`.
 
 ## Cost
 One line in the cluster file for each recovery. Earlier releases ignore it.

@@ -1,12 +1,14 @@
 # security-575: The audit log can have two changes of one setting in the wrong order
 
-**Status:** Open. No fix was tried.
+**Status:** Fixed, unless over 32 settings are replaced before the ledger records them.
 
 **Found by:** `acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is_lost`, which failed once on a busy machine.
 
 **Cause.** By reading. Both changes were made while the ledger could not commit. A node that was down learns only the second, and can record it before its peers have recorded the first.
 Both entries arrive, and their `asked_at` has the right order.
 
-**What to try.** Nodes could pass their waiting notes on with the policy.
+**Fix.** The policy keeps the last 32 settings that were replaced, so a node that learns the second change learns the first too ([decision 721](../decisions/721-the-policy-carries-recent-acts.md)).
 
-**Tests.** `a_node_that_missed_a_change_has_its_note_before_that_of_its_undoing` is expected to fail. The process test now compares the entries in the order of `asked_at`.
+**Tests.** `a_node_that_missed_a_change_has_its_note_before_that_of_its_undoing` was expected to fail, and passes. The process test no longer sorts the entries.
+
+**Cost.** The policy grows by about 6 KB (calculated). A node of the release before passes none of it on.

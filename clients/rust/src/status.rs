@@ -28,13 +28,14 @@ pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, config:
     // The best view may be the witness's, which executes nothing.
     let rules = views.iter().filter_map(|view| view.rules).max();
     let lost_ledger = views.iter().filter_map(|view| view.lost_ledger).max();
+    let recoveries = views.iter().flat_map(|view| view.recoveries.clone()).collect();
     let lines = views.iter().flat_map(|view| &view.waiting_for);
     let stuck_logs = Vec::from_iter(lines.filter(|it| it.contains(Status::STUCK_LOG)).cloned());
     let best = views.into_iter().max_by_key(freshness);
     let mut best = best.unwrap_or_else(|| nobody_answers(cluster, errors));
     best.waiting_for.retain(|it| !stuck_logs.contains(it));
     best.waiting_for.extend(stuck_logs);
-    Ok(Status { rules, lost_ledger, ..best })
+    Ok(Status { rules, lost_ledger, recoveries, ..best })
 }
 
 /// Returns the views of all nodes that answer promptly, the best-informed first.
@@ -59,7 +60,11 @@ async fn ask_all(
     let mut deadline = Instant::now() + TIMEOUT;
     while let Ok(Some((index, answer))) = timeout_at(deadline, asked.next()).await {
         match answer {
-            Ok(view) => {
+            Ok(mut view) => {
+                // A false pair in a new machine's file would make it refuse its true peers.
+                if endpoints[index].site == config::Site::Witness {
+                    view.recoveries.clear();
+                }
                 if view.mode != Mode::Unavailable {
                     deadline = deadline.min(Instant::now() + BETTER_VIEW_TIMEOUT);
                 }
@@ -118,6 +123,7 @@ fn nobody_answers(cluster: &Cluster, errors: Vec<AttemptError>) -> Status {
         grant_number: 0,
         evicted: None,
         slow_site: None,
+        recoveries: Default::default(),
         draining: false,
         topology_version: 0,
         moving: false,
@@ -151,6 +157,7 @@ mod tests {
                 grant_number: 1,
                 evicted: None,
                 slow_site: None,
+                recoveries: Default::default(),
                 draining: false,
                 topology_version: 1,
                 moving: false,

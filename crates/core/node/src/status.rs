@@ -163,6 +163,7 @@ pub(crate) fn status(
         grant_number: overview.grant_number,
         evicted: overview.evicted.map(|site| site.to_string()),
         slow_site: overview.slow_site.map(|site| site.to_string()),
+        recoveries: Default::default(),
         draining: overview.draining,
         topology_version: topology.version(),
         moving: overview.moving,

@@ -1,5 +1,7 @@
 //! The cluster as one node sees it. Serialised as JSON, this is `meridian status --json`.
 
+use std::collections::BTreeMap;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +46,10 @@ pub struct Status {
     /// The version of the ledger's rules that is in force. It is `None` at the witness, and at a node
     /// that has executed nothing yet.
     pub rules: Option<u8>,
+    /// For each earlier ledger that was recovered, the one that it became, as far as the reporting node knows.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schemars(with = "BTreeMap<String, String>")]
+    pub recoveries: BTreeMap<uuid::Uuid, uuid::Uuid>,
     /// What must happen before service is normal again, as text for an operator.
     pub waiting_for: Vec<String>,
     pub nodes: Vec<NodeStatus>,

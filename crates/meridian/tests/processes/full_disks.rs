@@ -44,3 +44,24 @@ fn full_disks_stop_only_new_transfers_and_only_until_they_are_freed() {
     until(|| pay(&dir, "b2", 2)["outcome"] == "settled");
     assert_eq!(dir.lab().running().unwrap().len(), 7);
 }
+
+/// The cut-offs leave the limits' notes no ration, so those wait for hours.
+#[test]
+fn with_full_disks_the_notes_of_limits_hold_up_no_backup_and_no_suspension() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab fill-disk all --leave-mb 200 --dir .");
+    let post = |node, request, body: Value| {
+        https_once(&dir.cluster(), Caller::Operator, node, request, &body.to_string()).unwrap()
+    };
+    for node in NODES {
+        until(|| post(node, "POST /v1/cutoffs", json!({})).1.contains("disk_full"));
+    }
+    let limits = serde_json::Map::from_iter((1..=1_000).map(|it: u32| (it.to_string(), json!({}))));
+    for _ in 0..20 {
+        until(|| post("a1", "POST /v1/policy", json!({ "limits": limits })).0 == 200);
+    }
+    until(|| post("a1", "POST /v1/backup/cuts", json!({ "tag": "1" })).0 == 200);
+    dir.succeed("members suspend 1 --timeout 60 --cluster lab.json");
+    let saved = std::fs::read_to_string(dir.cluster().nodes[0].data.join("policy")).unwrap();
+    assert!(saved.matches("set_rate_limit").count() > 1_000, "they have used the blocks' ration");
+}

@@ -121,9 +121,8 @@ fn the_audit_log_has_each_act_once_with_its_sums_and_the_feed_marks_an_operators
     assert_eq!([0, 1].map(|place| feed["postings"][place]["by_operator"] == true), [true, false]);
 }
 
-#[test]
-fn acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is_lost() {
-    let house = House::start();
+/// Kills the witness and site B's voters, and returns the node that is left there.
+fn stop_commits(house: &House) -> &'static str {
     let lab = |step: &str| drop(house.0.succeed(&format!("lab {step} --dir .")));
     // Between two kills a learner could take a vote, unless the sites are cut apart and have no witness.
     let (site_b, mut learner) = (["b1", "b2", "b3"], None);
@@ -147,6 +146,14 @@ fn acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is
     lab("heal");
     let (status, _) = house.0.spawn("cutoff take --timeout 2 --cluster lab.json").finish();
     assert_eq!(status, Some(2), "the ledger still commits");
+    learner
+}
+
+#[test]
+fn acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is_lost() {
+    let house = House::start();
+    let lab = |step: &str| drop(house.0.succeed(&format!("lab {step} --dir .")));
+    let learner = stop_commits(&house);
     for reads in [5, 6] {
         let limits = json!({ "limits": { "7": { "reads_per_s": reads } } });
         assert_eq!(house.https("alice", "a3", "POST /v1/policy", limits).0, 200);
@@ -156,13 +163,28 @@ fn acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is
     }
     ["kill a3", "wipe a3", "kill all", "start all"].into_iter().for_each(lab);
     until(|| house.entries_of("alice").len() >= 2);
-    let mut entries = house.entries_of("alice");
-    entries.sort_by_key(|it| it["asked_at"].as_str().unwrap().to_owned());
+    let entries = house.entries_of("alice");
     let what = Vec::from_iter(entries.into_iter().map(|mut it| it["what"].take()));
     assert_eq!(
         what,
         [5, 6].map(|it| format!("set the rate limits of member 7: transfers unset, reads {it}"))
     );
+}
+
+#[test]
+fn a_change_of_machines_in_an_outage_cannot_lose_its_audit_entry() {
+    let house = House::start();
+    stop_commits(&house);
+    until(|| house.https("alice", "a3", "GET /v1/status", Value::Null).1["mode"] == "unavailable");
+    let alice = house.0.cluster().acting_as("alice".parse().unwrap());
+    let removal = r#"{"action":"remove","name":"a3","since":0}"#;
+    https_once(&alice, Caller::Operator, "a3", "POST /v1/machines", removal).unwrap();
+    let saved = || fs::read_to_string(alice.node("a1").unwrap().data.join("policy"));
+    until(|| saved().is_ok_and(|text| text.contains("ask to remove a3")));
+    for step in ["kill a3", "wipe a3", "kill all", "start all"] {
+        house.0.succeed(&format!("lab {step} --dir ."));
+    }
+    until(|| actions(&house.entries_of("alice")) == ["change_machines"]);
 }
 
 #[test]

@@ -173,6 +173,40 @@ fn the_keys_of_a_restore_that_was_abandoned_are_no_peers_of_the_ledger_that_goes
     assert!(exchange(&abandoned).is_err(), "the recovery has made that key valid again");
 }
 
+/// Neither the revoking host nor any node has seen that certificate.
+#[test]
+fn a_revocation_by_name_shuts_out_the_key_that_an_abandoned_restore_gave_an_operator() {
+    let dir = TestDir::with_lab();
+    let (file, id) =
+        (dir.path().join("new/lab.json"), config::new_ledger_id(Some(dir.cluster().id)));
+    let (abandoned, name) = (Cluster { file, id, ..mallory(&dir) }, "mallory".parse().unwrap());
+    abandoned.issue_to_operator(name, service::Roles::all(), None).unwrap();
+    dir.succeed("certs revoke --operator mallory --timeout 60 --cluster lab.json");
+    dir.succeed("certs rotate --operator mallory --cluster lab.json");
+    let ask = |keys: Cluster| {
+        https_once(&keys.acting_as(name), Caller::Operator, "a1", "GET /v1/accounts/1", "").unwrap()
+    };
+    until(|| ask(dir.cluster()).0 == 200);
+    let (_, answer) = ask(abandoned);
+    assert!(answer.contains("certificate_of_another_ledger"), "{answer}");
+}
+
+/// The host has missed a ledger, so its loss is unknown. A machine that it packs gets its file.
+#[test]
+fn a_host_that_missed_two_recoveries_learns_which_ledgers_were_abandoned_between_them() {
+    let dir = TestDir::with_lab();
+    let other = dir.path().join("other.json");
+    fs::copy(dir.path().join("lab.json"), &other).unwrap();
+    for _ in 0..2 {
+        dir.succeed("lab up --dir .");
+        dir.succeed("lab kill all --dir .");
+        dir.succeed("recover --yes --timeout 60 --cluster lab.json");
+    }
+    dir.succeed("machines refresh --cluster other.json");
+    let learnt = Cluster::load(&other).unwrap().recoveries;
+    assert_eq!((learnt.len(), learnt), (2, dir.cluster().recoveries));
+}
+
 /// The thief has kept the machine that was a1, which is the first that b3 asks.
 #[test]
 fn a_node_with_an_empty_disk_takes_no_topology_from_a_revoked_nodes_key() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use config::PolicyFile;
 use futures_util::future::join_all;
 use ledger::Note;
-use service::{Call, Reply};
+use service::{Call, NoteClass, Reply};
 use tokio::time::sleep;
 
 use crate::Backend;
@@ -30,19 +30,28 @@ pub(crate) async fn is_soon_recorded(file: &PolicyFile, note: ledger::AdminOpId)
 }
 
 pub(crate) async fn run(file: Arc<PolicyFile>, callers: Arc<Callers>, backend: Arc<dyn Backend>) {
+    join_all(NoteClass::ALL.map(|class| run_queue(class, &file, &callers, &backend))).await;
+}
+
+async fn run_queue(
+    class: NoteClass,
+    file: &Arc<PolicyFile>,
+    callers: &Callers,
+    backend: &Arc<dyn Backend>,
+) {
     let lane = Lanes::default().policy;
     loop {
-        let notes = file.unrecorded(ROUND_LEN).await;
+        let notes = file.unrecorded(class, ROUND_LEN).await;
         save(file.clone(), &lane).await;
         let recorded = match backend.certificate() {
             _ if backend.is_witness() => notes.len(),
             // Only revoking the node itself stops these calls.
             Some(own) => {
-                record(&Session::of_node(&callers, own.serial, backend.clone()), &notes).await
+                record(&Session::of_node(callers, own.serial, backend.clone()), &notes).await
             }
             None => 0,
         };
-        file.forget_notes(recorded);
+        file.forget_notes(class, &notes[..recorded]);
         save(file.clone(), &lane).await;
         if recorded < notes.len() {
             sleep(RETRY_AFTER).await;

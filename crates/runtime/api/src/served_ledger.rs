@@ -6,12 +6,17 @@
 //! that has come back. A node's ledger ID never changes while it runs, so the check is made once
 //! for each HTTP request or gRPC stream, and not for each call on a stream.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use axum::response::Response;
-use config::{Cluster, LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecessor};
+use config::{
+    Certificate, Cluster, LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Policy, Predecessor,
+};
 use framing::{Fields, Header};
 use uuid::Uuid;
 use uuid::fmt::Hyphenated;
-use wire::Problem;
+use wire::{Class, Problem};
 
 pub(crate) const LEDGER_CHANGED: &str = "ledger_changed";
 
@@ -20,6 +25,7 @@ pub(crate) const LEDGER_CHANGED: &str = "ledger_changed";
 pub struct ServedLedger {
     id: Uuid,
     predecessor: Option<Predecessor>,
+    recoveries: Arc<BTreeMap<Uuid, Uuid>>,
     text: [u8; Hyphenated::LENGTH],
 }
 
@@ -39,7 +45,21 @@ impl ServedLedger {
     pub fn of(cluster: &Cluster) -> Self {
         let mut text = [0; _];
         cluster.id.hyphenated().encode_lower(&mut text);
-        Self { id: cluster.id, predecessor: cluster.predecessor, text }
+        let recoveries = cluster.recoveries.clone().into();
+        Self { id: cluster.id, predecessor: cluster.predecessor, recoveries, text }
+    }
+
+    /// A revocation by name ends at this ledger's generations, and so misses what was issued for a restore that
+    /// was abandoned. The refusal is not final, since that restore may have taken over after all.
+    pub(crate) fn check_issuer(&self, it: &Certificate, policy: &Policy) -> Result<(), Problem> {
+        if policy.has_revoked_by_name(&it.identity)
+            && policy.is_of_abandoned_ledger(it, self.id, &self.recoveries)
+        {
+            let message = "your certificate was issued for another ledger, and this one has revoked \
+                its holder; call that ledger's nodes, or ask the operator for a new certificate";
+            return Err(Problem::new(Class::Retry, "certificate_of_another_ledger", message));
+        }
+        Ok(())
     }
 
     pub(crate) fn id(&self) -> Uuid {

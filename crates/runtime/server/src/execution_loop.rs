@@ -200,6 +200,7 @@ impl ExecutionLoop {
                         self.peers.0.releases.add_to(&mut status);
                         self.peers.0.contact.add_to(&mut status);
                         status.waiting_for.extend(telemetry::stuck_log(&status.seen_by));
+                        status.recoveries.clone_from(&self.peers.0.gossip.recoveries);
                         self.superseded.iter().for_each(|it| it.add_to(&mut status));
                         reply = Reply::Status(status).into();
                     } else if self.superseded.is_some() {

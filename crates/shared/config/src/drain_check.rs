@@ -110,6 +110,7 @@ mod tests {
                 grant_number: 0,
                 evicted: None,
                 slow_site: None,
+                recoveries: Default::default(),
                 draining: false,
                 topology_version: 0,
                 moving: false,

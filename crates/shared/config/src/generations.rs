@@ -114,6 +114,12 @@ impl Policy {
         })
     }
 
+    /// Whether this holder has ever been revoked by name. The end of a rotation does not count.
+    pub fn has_revoked_by_name(&self, holder: &Identity) -> bool {
+        let own = self.revoked.range(Serial::range(holder, 0)..=Serial::range(holder, u64::MAX));
+        own.into_iter().any(|(it, _)| it.marked(0) == *it)
+    }
+
     /// Whether each range among these ends at a generation, and leaves room for a replacement. One
     /// that ends at a time would miss every certificate that has a generation.
     pub fn can_take_ranges(&self, revoked: &[Serial]) -> bool {

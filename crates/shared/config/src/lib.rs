@@ -64,7 +64,7 @@ pub use ledger_id::{
 };
 pub use node::{Node, NodePlan, Site, check_address, check_name, server_name};
 pub use notary::{Notary, Signed};
-pub use notes::note;
+pub use notes::{RecentActs, note};
 pub use peer_clock::PeerClock;
 pub use policy::{
     Amendment, Eviction, EvictionThreshold, Limit, LimitSet, Limited, Policy,

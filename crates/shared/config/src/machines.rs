@@ -19,6 +19,7 @@ impl Cluster {
         if status.topology_version > self.topology_version {
             *self = self.with_machines_of(status)?;
         }
+        self.recoveries.extend(&status.recoveries);
         Ok(())
     }
 
@@ -33,6 +34,7 @@ impl Cluster {
         *self = Self { id: new, predecessor, lost_ledger, ..self.with_machines_of(status)? };
         // After an unknown loss, there may have been a ledger in between.
         self.recoveries.extend(predecessor.map(|it| (it.ledger, new)));
+        self.recoveries.extend(&status.recoveries);
         Ok(())
     }
 

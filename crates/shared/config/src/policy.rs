@@ -18,7 +18,7 @@ use ledger::{MemberId, OperatorName};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Serial, Site};
+use crate::{RecentActs, Serial, Site};
 
 /// This long after a serving node has a revocation, every other node either has it too, or knows
 /// that it is out of touch and acts for nobody.
@@ -50,6 +50,8 @@ pub struct Policy {
     /// When the witness evicts a site by itself, if an operator has changed that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub evict_over_ms: Option<Versioned<EvictionThreshold>>,
+    #[serde(skip_serializing_if = "RecentActs::is_empty")]
+    pub recent_acts: RecentActs,
 }
 
 /// An operator's change to the policy. It is safe to repeat.
@@ -234,14 +236,21 @@ impl Policy {
     }
 
     /// An amendment that has a time of its own leaves any later change in force.
-    pub fn amend(&mut self, mut amendment: Amendment, stamp: Stamp) {
+    pub fn amend(&mut self, amendment: Amendment, stamp: Stamp) {
+        let before = self.clone();
+        self.set(amendment, stamp);
+        let replaced = before.notes_of_settings_since(self);
+        self.recent_acts.add(replaced);
+    }
+
+    fn set(&mut self, mut amendment: Amendment, stamp: Stamp) {
         for serial in amendment.revoke.drain(..) {
             self.revoked.entry(serial).or_insert(stamp);
         }
         if let Some(at_ms) = amendment.at_ms.take() {
             let latest = AT_MS_MAX.max(self.last_set_at_ms().saturating_add(1));
             let mut change = Self::default();
-            change.amend(amendment, Stamp { at_ms: at_ms.min(latest), ..stamp });
+            change.set(amendment, Stamp { at_ms: at_ms.min(latest), ..stamp });
             return self.merge(change);
         }
         let Amendment { revoke: _, force: _, limits, drain, evict, evict_over_ms, at_ms: _ } =
@@ -266,7 +275,15 @@ impl Policy {
 
     /// What a restored or recovered ledger keeps. Drains and evictions concern only the present machines.
     pub fn for_successor(self) -> Self {
-        let Self { revoked, confirmed: _, limits, drained: _, evicted: _, evict_over_ms } = self;
+        let Self {
+            revoked,
+            confirmed: _,
+            limits,
+            drained: _,
+            evicted: _,
+            evict_over_ms,
+            recent_acts: _,
+        } = self;
         Self { revoked, limits, evict_over_ms, ..Self::default() }
     }
 
@@ -283,6 +300,7 @@ impl Policy {
         }
         self.evicted = self.evicted.max(other.evicted);
         self.evict_over_ms = self.evict_over_ms.max(other.evict_over_ms);
+        self.recent_acts.merge(other.recent_acts);
     }
 }
 

@@ -6,12 +6,14 @@
 //!
 //! The file also has the notes that wait for the audit log, so no change is saved without its note.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::{fs, io};
 
 use ledger::Note;
 use serde::{Deserialize, Serialize};
+use service::NoteClass;
 use tokio::sync::watch;
 
 use crate::error::OfFile;
@@ -47,7 +49,8 @@ type SaveProof = Box<dyn Fn() -> Result<(), Error> + Send + Sync>;
 pub struct PolicyFile {
     path: PathBuf,
     current: watch::Sender<Arc<Policy>>,
-    unrecorded: watch::Sender<Vec<Note>>,
+    /// A queue for each [`NoteClass`].
+    unrecorded: [watch::Sender<Vec<Note>>; NoteClass::ALL.len()],
     last_repeatable: Mutex<Option<ledger::AdminOpId>>,
     /// What is known to be on disk. This lock is held throughout a write.
     saved: Mutex<Contents>,
@@ -72,7 +75,10 @@ impl PolicyFile {
             },
         };
         let Contents { policy, unrecorded } = saved.clone();
-        let (current, unrecorded) = (watch::Sender::new(policy), watch::Sender::new(unrecorded));
+        let of =
+            |class| unrecorded.iter().filter(|it| NoteClass::of(it) == class).cloned().collect();
+        let (current, unrecorded) =
+            (watch::Sender::new(policy), NoteClass::ALL.map(of).map(watch::Sender::new));
         Ok(Self {
             path,
             current,
@@ -140,7 +146,11 @@ impl PolicyFile {
 
     /// Keeps a note until [`Self::forget_notes`]. The next [`Self::save`] writes it.
     pub fn add_note(&self, note: Note) {
-        self.unrecorded.send_modify(|notes| notes.push(note));
+        self.queue(NoteClass::of(&note)).send_modify(|notes| notes.push(note));
+    }
+
+    fn queue(&self, class: NoteClass) -> &watch::Sender<Vec<Note>> {
+        &self.unrecorded[class as usize]
     }
 
     /// Leaves out a repeat of the last such note, which the audit log has or will get. A slow ledger would
@@ -155,28 +165,41 @@ impl PolicyFile {
     /// Without room an act must be refused. If its note were dropped instead, an operator could hide it
     /// behind a flood of others.
     pub fn has_room_for_notes(&self) -> bool {
-        self.unrecorded.borrow().len() < UNRECORDED_MAX
+        self.unrecorded.iter().map(|it| it.borrow().len()).sum::<usize>() < UNRECORDED_MAX
     }
 
-    /// Waits until there are notes, and returns up to this many of the oldest.
-    pub async fn unrecorded(&self, most: usize) -> Vec<Note> {
-        let mut watch = self.unrecorded.subscribe();
+    /// Waits until there are notes of this class, and returns up to this many of the oldest. Requests are
+    /// those of the operator who has the fewest, so that nobody waits behind another's flood.
+    pub async fn unrecorded(&self, class: NoteClass, most: usize) -> Vec<Note> {
+        let mut watch = self.queue(class).subscribe();
         let notes = watch.wait_for(|notes| !notes.is_empty()).await.expect("this has the sender");
-        notes.iter().take(most).cloned().collect()
+        let mut counts = BTreeMap::new();
+        if class == NoteClass::Request {
+            notes.iter().for_each(|it| *counts.entry(it.attribution.operator).or_insert(0) += 1);
+        }
+        let first = counts.into_iter().min_by_key(|&(_, count)| count);
+        let is_due = |it: &&Note| first.is_none_or(|(name, _)| name == it.attribution.operator);
+        notes.iter().filter(is_due).take(most).cloned().collect()
     }
 
+    /// Whether this note of a request waits for the audit log.
     pub fn awaits_audit(&self, note: ledger::AdminOpId) -> bool {
-        self.unrecorded.borrow().iter().any(|it| it.id == note)
+        self.queue(NoteClass::Request).borrow().iter().any(|it| it.id == note)
     }
 
-    /// Returns once this note no longer waits for the audit log.
+    /// Returns once it no longer does.
     pub async fn recorded(&self, note: ledger::AdminOpId) {
-        let mut watch = self.unrecorded.subscribe();
+        let mut watch = self.queue(NoteClass::Request).subscribe();
         _ = watch.wait_for(|notes| notes.iter().all(|it| it.id != note)).await;
     }
 
-    pub fn forget_notes(&self, oldest: usize) {
-        self.unrecorded.send_modify(|notes| drop(notes.drain(..oldest)));
+    /// `recorded` is the beginning of what [`Self::unrecorded`] has returned.
+    pub fn forget_notes(&self, class: NoteClass, recorded: &[Note]) {
+        let mut recorded = recorded.iter().peekable();
+        if recorded.peek().is_some() {
+            self.queue(class)
+                .send_modify(|all| all.retain(|it| recorded.next_if(|next| *next == it).is_none()));
+        }
     }
 
     /// Blocks until the policy is on disk, and returns it.
@@ -184,8 +207,8 @@ impl PolicyFile {
         let mut saved = self.saved.lock().unwrap_or_else(PoisonError::into_inner);
         // The policy is read first, because a change comes after its note.
         let policy = self.current();
-        let contents =
-            Contents { policy: policy.clone(), unrecorded: self.unrecorded.borrow().clone() };
+        let unrecorded = self.unrecorded.iter().flat_map(|it| it.borrow().clone()).collect();
+        let contents = Contents { policy: policy.clone(), unrecorded };
         if contents != *saved {
             self.save_proof.get().map_or(Ok(()), |save| save())?;
             replace(&self.path, &encode(&contents), PUBLIC)?;

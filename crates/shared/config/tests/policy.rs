@@ -68,17 +68,41 @@ fn the_later_threshold_for_evicting_a_site_wins_and_an_absurd_one_is_refused() {
     }
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_node_that_missed_a_change_has_its_note_before_that_of_its_undoing() {
+    let drained = amended(&Policy::default(), 1, json!({ "drain": { "a1": true } }));
+    let undone = amended(&drained, 2, json!({ "drain": { "a1": false } }));
+    let directory = tempfile::tempdir().unwrap();
+    PolicyFile::open(directory.path()).unwrap().change(|it| it.merge(undone)).unwrap();
+    let saved = std::fs::read_to_string(directory.path().join("policy")).unwrap();
+    let saved = saved.split_once("unrecorded").unwrap().1;
+    assert_eq!(saved.matches("drain a1").count(), 2, "it can record the undoing first");
+    assert!(saved.find("\"drain a1") < saved.find("undrain a1"));
+}
 
-    #[test]
-    #[should_panic(expected = "it can record the undoing first")]
-    fn a_node_that_missed_a_change_has_its_note_before_that_of_its_undoing() {
-        let drained = amended(&Policy::default(), 1, json!({ "drain": { "a1": true } }));
-        let undone = amended(&drained, 2, json!({ "drain": { "a1": false } }));
-        let directory = tempfile::tempdir().unwrap();
-        PolicyFile::open(directory.path()).unwrap().change(|it| it.merge(undone)).unwrap();
-        let saved = std::fs::read_to_string(directory.path().join("policy")).unwrap();
-        assert_eq!(saved.matches("drain a1").count(), 2, "it can record the undoing first");
+#[test]
+fn copies_agree_on_a_bounded_list_of_recent_acts_whatever_the_order_of_the_merges() {
+    let change = |policy: Policy, at_ms| {
+        amended(&policy, at_ms, json!({ "limits": { "7": { "reads_per_s": at_ms } } }))
+    };
+    let common = (1..20).fold(Policy::default(), change);
+    let [a, b, c] = [100..150, 200..210, 300..340].map(|it| it.fold(common.clone(), change));
+    let all = merged(&merged(&a, &b), &c);
+    assert_eq!(all, merged(&a, &merged(&c, &b)));
+    assert!([&a, &b, &c, &common].iter().all(|it| all.covers(it)));
+    assert_eq!(json!(all)["recent_acts"].as_array().unwrap().len(), 32);
+}
+
+#[tokio::test]
+async fn no_operators_request_waits_behind_anothers_flood() {
+    let directory = tempfile::tempdir().unwrap();
+    let (file, class) = (PolicyFile::open(directory.path()).unwrap(), service::NoteClass::Request);
+    let notes = [(1, "alice"), (2, "alice"), (3, "bob")].map(|(at_ms, by)| {
+        meridian_config::note("verify", at_ms, Stamp { at_ms, by: by.parse().unwrap() }, "".into())
+    });
+    notes.iter().for_each(|it| file.add_note(it.clone()));
+    for due in [&notes[2..], &notes[..2]] {
+        assert_eq!(file.unrecorded(class, 9).await, due);
+        file.forget_notes(class, due);
     }
 }

@@ -1,7 +1,7 @@
 //! What a gateway may still log while the disks are down to their reserve: see `reserve`.
 //!
 //! Invariant: whatever callers send meanwhile, the archives grow by a bounded amount, and then by at most
-//! [`REFILL_BYTES_PER_S`] for each gateway. Every command of every call passes [`Ration::admit`], and
+//! [`REFILL_BYTES_PER_S`] for each of a gateway's two rations. Every command of every call passes [`Ration::admit`], and
 //! [`Growth::of`] has no wildcard, so a new command does not compile until it has a row.
 
 #![deny(clippy::wildcard_enum_match_arm)]
@@ -10,6 +10,7 @@ use ledger::{
     AccountId, AdminAction, CallRef, Change, Command, OwnBlock, PartitionId, Placement,
     ProposalStep,
 };
+use service::NoteClass;
 
 use crate::Time;
 use crate::message::{Query, Response};
@@ -17,6 +18,8 @@ use crate::outbox::{Outbox, Staged};
 
 /// What operators' acts may add to the archives at once. Half of it is kept for the urgent ones.
 const RATION_BYTES: u64 = 8 << 20;
+/// Acts that wait for their notes have a ration of their own, or retried blocks would take every refill.
+const REQUESTS_RATION_BYTES: u64 = 1 << 20;
 const REFILL_BYTES_PER_S: u64 = 512;
 /// An entry of the audit log, with the record of its change.
 const ACT_BYTES: u64 = 512;
@@ -27,8 +30,10 @@ const CUTOFF_BYTES: u64 = 1 << 20;
 enum Growth {
     /// Nothing, or something that can happen only once for each open hold, proposal or unblocked account.
     Bounded,
-    /// An operator's act that limits harm, or the record of a revocation or a backup.
+    /// An operator's act that limits harm, or the record of a revocation.
     Urgent(u64),
+    /// The record of a backup, a verification or a change of machines.
+    Request(u64),
     /// Any other act of an operator.
     Routine(u64),
     /// As much as callers like, unless this read shows that the command is a replay.
@@ -82,7 +87,14 @@ impl Growth {
             Command::RenewOwn(..) => Self::Bounded,
             Command::BlockOwn(_, it) => Self::UnlessReplay(Probe::HasRevision(*partition, *it)),
             Command::AdminOp(_, op) | Command::LookedUpOp(_, op, _) => Self::of_action(op.action),
-            Command::Note(_, note, _) => Self::Urgent(ACT_BYTES + note.what.len() as u64),
+            Command::Note(_, note, _) => {
+                let bytes = ACT_BYTES + note.what.len() as u64;
+                match NoteClass::of(note) {
+                    NoteClass::Setting => Self::Routine(bytes),
+                    NoteClass::Revocation => Self::Urgent(bytes),
+                    NoteClass::Request => Self::Request(bytes),
+                }
+            }
             Command::Proposal(_, asked) => Self::of_proposal(&asked.1),
             Command::KeyedProposal(_, asked) => Self::of_proposal(&asked.step),
         }
@@ -145,19 +157,22 @@ impl Probe {
 pub(super) struct Ration {
     placement: Placement,
     spent: u64,
+    spent_on_requests: u64,
     refilled_at: Time,
 }
 
 impl Ration {
     pub fn new(placement: Placement) -> Self {
-        Self { placement, spent: 0, refilled_at: Time::ZERO }
+        Self { placement, spent: 0, spent_on_requests: 0, refilled_at: Time::ZERO }
     }
 
     /// Judges the commands of one step of a call, which are logged together or not at all.
     pub fn admit(&mut self, commands: &[Staged], now: Time) -> Verdict {
         let seconds = now.saturating_sub(self.refilled_at).as_secs();
         self.refilled_at += Time::from_secs(seconds);
-        self.spent = self.spent.saturating_sub(seconds * REFILL_BYTES_PER_S);
+        for spent in [&mut self.spent, &mut self.spent_on_requests] {
+            *spent = spent.saturating_sub(seconds * REFILL_BYTES_PER_S);
+        }
         let mut probes = Vec::new();
         for command in commands {
             match Growth::of(command, &self.placement) {
@@ -166,12 +181,42 @@ impl Ration {
                 Growth::Routine(bytes) if self.spent + bytes <= RATION_BYTES / 2 => {
                     self.spent += bytes
                 }
+                Growth::Request(bytes)
+                    if self.spent_on_requests + bytes <= REQUESTS_RATION_BYTES =>
+                {
+                    self.spent_on_requests += bytes
+                }
                 Growth::UnlessReplay(probe) => probes.push(probe),
-                Growth::Urgent(_) | Growth::Routine(_) | Growth::Unbounded => {
+                Growth::Urgent(_) | Growth::Request(_) | Growth::Routine(_) | Growth::Unbounded => {
                     return Verdict::Refuse;
                 }
             }
         }
         if probes.is_empty() { Verdict::Log } else { Verdict::LogIfReplays(probes) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{ArchiveOffset, Note, TransferId};
+
+    use super::*;
+
+    #[test]
+    fn urgent_acts_that_take_every_refill_leave_a_backups_note_its_ration() {
+        let mut ration = Ration::new(Placement { key: [0; 16], partitions: 1.try_into().unwrap() });
+        let mut admits = |kind: &str, seconds| {
+            let (id, attribution) = (TransferId(1), Default::default());
+            let note = Note { id, attribution, kind: kind.into(), what: "".into() };
+            let command = Command::Note(CallRef(0), note.into(), ArchiveOffset(0));
+            let mut outbox = Outbox::new(replication::NodeId(0), 1, 1, Time::ZERO);
+            outbox.log(PartitionId(0), command);
+            matches!(ration.admit(&outbox.staged, Time::from_secs(seconds)), Verdict::Log)
+        };
+        for seconds in 0..3 {
+            while admits("revoke", seconds) {}
+            assert!(admits("backup", seconds));
+            assert!((0..=REQUESTS_RATION_BYTES / ACT_BYTES).any(|_| !admits("backup", seconds)));
+        }
     }
 }

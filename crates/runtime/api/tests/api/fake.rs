@@ -152,12 +152,14 @@ struct Desk {
 impl FakeNode {
     /// From now on, acts as if the audit log recorded each note at once.
     pub fn record_notes(&self) {
-        let policy = self.state.policy.clone();
-        tokio::spawn(async move {
-            loop {
-                policy.forget_notes(policy.unrecorded(usize::MAX).await.len());
-            }
-        });
+        for class in service::NoteClass::ALL {
+            let policy = self.state.policy.clone();
+            tokio::spawn(async move {
+                loop {
+                    policy.forget_notes(class, &policy.unrecorded(class, usize::MAX).await);
+                }
+            });
+        }
     }
 
     fn start(
@@ -355,6 +357,7 @@ impl State {
             waiting_for: Vec::new(),
             evicted: None,
             slow_site: None,
+            recoveries: Default::default(),
             draining: false,
             topology_version: 0,
             moving: false,
