@@ -49,7 +49,7 @@ The tests are `a_call_whose_caller_has_changed_while_it_waited_does_not_go_on` a
 | A connection's caller and stream numbers, pointers, and the program's own code | Act for another member, or misdirect a reply | Much of it is in libraries |
 | A chain's indexes, a call's flags such as whether it has logged, and the copy of an operator's call that finds its approval | Give a refusal in place of an unknown outcome, or find the wrong approval | Not built. Most change with each response |
 | The call that a transfer's command names | Set `replayed` wrongly, or part an operator's transfer from its mandate | Not built. Its check value travels between nodes, so it needs a new protocol |
-| A scan that waits for the disk | Read the wrong page | Not built |
+| A scan that waits for the disk | Read the wrong page | Not built. A scan can share large structures, such as the audit log, which each would have to hash |
 
 We did not have a second node confirm each answer, which would add a hop to every call. Not even that would close the gap.
 A member that sends the amount 3, and one that sends 1 whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.

@@ -8,7 +8,7 @@
 |---|---|---|
 | `PeerClock` | It compared whole days, so a clock that stood still passed | Restored. The clock must advance while the wall clock is implausible |
 | `drill mass-expiry` | It granted its holds again if that fell 6 s behind, and passed | Restored. That is a missed limit, and the drill exits with 1 |
-| `drill upgrade` | It timed its 50 ms at the node | Restored. It judges the command's `request_ms`, which includes the TLS handshake |
+| `drill upgrade` | It timed its 50 ms at the node | Restored. It judges the command's `request_ms`, which includes the TLS handshake. Three runs gave 11 to 15 ms with a load average of 80 on 32 cores. One with a load average of 120 missed the limit |
 | The faulty disk's audit | It had 120 s for each 200,000 transfers, and not for all | Up to 200,000 it was always the same. Beyond, all attempts that leave a transfer unanswered now share 120 s. Answered ones are not in that sum, because a run of any length resends all that it has sent |
 | The faulty disk's salvage | Failed truncations | Restored earlier, in the long run. Today's salvage truncates nothing |
 | `attack` | A valid host without a port, and the port 99999 | Both are now in the test of the parser that the route uses. The attack itself names only its own ports, so that a wrongly accepted address sends no node elsewhere |
