@@ -29,14 +29,28 @@ fn ledgers(cluster: &Cluster, [start, end]: [&str; 2]) -> Result<Vec<Uuid>> {
     Ok(ids.flat_map(str::parse).collect())
 }
 
+/// Backups may overlap, and the one that ends last may have the earlier cut.
 pub fn record_backup(cluster: &Cluster, cut: Epoch) -> Result<()> {
+    let directory = std::fs::File::open(cluster.directory())?;
+    // A mount that has no locks must still get its record.
+    let _ = directory.lock();
+    let cut = last_cut(cluster, cluster.id).map_or(cut, |last| last.max(cut));
     Ok(config::save_public(&file(cluster, BACKUP, cluster.id), &format!("{}\n", cut.0))?)
 }
 
-/// Whether this host has taken a later backup than this one, of any ledger.
-pub fn has_later_backup(cluster: &Cluster, backup: &Manifest, cut: Epoch) -> Result<bool> {
-    let Some(ledger) = ledgers(cluster, BACKUP)?.into_iter().max() else { return Ok(false) };
-    Ok((backup.cluster, cut) < (ledger, last_cut(cluster, ledger)?))
+/// The latest backup that this host had taken at some moment, of any ledger.
+#[derive(Clone, Copy, Default)]
+pub struct LatestBackup(Uuid, Epoch);
+
+impl LatestBackup {
+    pub fn of(cluster: &Cluster) -> Result<Self> {
+        let ledger = ledgers(cluster, BACKUP)?.into_iter().max().unwrap_or_default();
+        Ok(Self(ledger, last_cut(cluster, ledger)?))
+    }
+
+    pub fn is_later_than(self, backup: &Manifest, cut: Epoch) -> bool {
+        (backup.cluster, cut) < (self.0, self.1)
+    }
 }
 
 /// The epoch of the last backup that this host took of the ledger, or 0.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
-use backup::host_records::has_later_backup;
+use backup::host_records::LatestBackup;
 use backup::{BackupDirectory, Checked, Contents, Defect, Manifest, Options, Taken, Trust};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use config::{Certificate, Cluster, DocumentVerifier, Site};
@@ -226,11 +226,14 @@ pub fn run(Args { action }: Args) -> Result<Report> {
 
 /// The alert is about the newest backup of the running ledger, so no other's verdict may raise or end it.
 fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>) -> Result<Report> {
+    let cluster = file.and_then(|it| Cluster::load(it).ok());
+    // A check can take longer than the time between two backups, so what is newest is settled now.
+    let latest = cluster.as_ref().map(LatestBackup::of).transpose()?.unwrap_or_default();
     let (newest, mut is_outdated) = (directory.choose(None)?, false);
     let report = which.if_sound(directory, file, |checked, _| {
         let (mut json, mut text) = describe(&checked);
-        if let Some(Ok(cluster)) = file.map(Cluster::load) {
-            is_outdated = has_later_backup(&cluster, &checked.manifest, checked.cut())?;
+        if cluster.is_some() {
+            is_outdated = latest.is_later_than(&checked.manifest, checked.cut());
             json["later_backup_taken"] = is_outdated.into();
             text.extend(is_outdated.then_some("This host has taken a later backup.\n"));
         }
@@ -238,13 +241,13 @@ fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>)
     })?;
     if !is_outdated
         && which.backup.is_none_or(|it| it == newest)
-        && let Some(Ok(cluster)) = file.map(Cluster::load)
+        && let Some(cluster) = cluster
         && !directory.manifest(newest, &Trust::Anyone).is_ok_and(|it| it.cluster != cluster.id)
     {
         if !report.is_yes()
             && let Ok(trust) = which.trust(directory, newest, file)
             && let Some((manifest, cut)) = directory.date(newest, &trust)
-            && has_later_backup(&cluster, &manifest, cut).is_ok_and(|has| has)
+            && latest.is_later_than(&manifest, cut)
         {
             return Ok(report);
         }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use backup::host_records::LatestBackup;
 use backup::{BackupDirectory, Destination, Manifest, Restored};
 use config::{Cluster, Origin};
 use serde_json::json;
@@ -84,10 +85,11 @@ pub fn run(
     let file = dir.join("cluster.json");
     anyhow::ensure!(!file.try_exists()?, "{} exists; restore into a new directory", file.display());
     which.if_sound(&BackupDirectory::new(&from), succeeds.as_deref(), |checked, progress| {
-        if let Some(old) = predecessor.as_ref().filter(|_| !rehearsal && which.backup.is_none()) {
+        let same = stores_of.as_ref().filter(|it| checked.manifest.ensure_is_of(it).is_ok());
+        if let Some(old) = predecessor.as_ref().or(same).filter(|_| !rehearsal && which.backup.is_none()) {
             let Manifest { number, begun_at, .. } = &checked.manifest;
             anyhow::ensure!(
-                !backup::host_records::has_later_backup(old, &checked.manifest, checked.cut())?,
+                !LatestBackup::of(old)?.is_later_than(&checked.manifest, checked.cut()),
                 "this host has taken a later backup than the newest in {}, which is of {begun_at}. Look for that \
                  one, or lose what only it has with --backup {number}",
                 from.display()

@@ -152,6 +152,31 @@ fn the_metrics_show_a_failed_backup_check_until_one_passes() {
 }
 
 #[test]
+fn a_check_is_reported_although_a_later_backup_ends_while_it_runs() {
+    let dir = TestDir::with_lab();
+    let (signer, own) = (dir.path().join("signer.pem"), dir.cluster().operator.cert);
+    dir.succeed("backup take --to backups --cluster lab.json");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &signer, 0o600.into()).unwrap();
+    let check = dir.spawn("backup check backups --signer signer.pem --cluster lab.json");
+    // The check has begun once it opens the pipe, and waits until that is closed.
+    let mut pipe = fs::File::create(&signer).unwrap();
+    dir.succeed("backup take --to off-site --cluster lab.json");
+    fs::remove_file(&signer).and_then(|()| fs::copy(&own, &signer)).unwrap();
+    std::io::copy(&mut fs::File::open(own).unwrap(), &mut pipe).unwrap();
+    drop(pipe);
+    assert_eq!(check.finish().0, Some(0));
+    eventually(|| dir.succeed("audit --cluster lab.json").to_string().contains("backup sound"));
+}
+
+#[test]
+fn a_backup_that_ends_after_a_later_one_leaves_the_record_of_that() {
+    let dir = TestDir::with_lab();
+    backup::host_records::record_backup(&dir.cluster(), ledger::Epoch(1 << 40)).unwrap();
+    dir.succeed("backup take --to backups --cluster lab.json");
+    assert_eq!(dir.succeed("backup check backups --cluster lab.json")["later_backup_taken"], true);
+}
+
+#[test]
 fn a_damaged_older_copy_raises_no_alert_about_the_newest_backup() {
     let dir = TestDir::with_lab();
     let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json")).finish();
