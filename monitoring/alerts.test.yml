@@ -494,6 +494,24 @@ tests:
       - {eval_time: 10m, alertname: MeridianWitnessNotReady}
       - {eval_time: 10m, alertname: MeridianSiteTooWeak}
 
+  - name: a site whose machines reach everyone but each other could not take over
+    interval: 1m
+    input_series:
+      - {series: 'meridian_ready_replicas{node="a1", site="a", peer_site="a"}', values: 3x10}
+      - {series: 'meridian_ready_replicas{node="a1", site="a", peer_site="b"}', values: 3x10}
+      - {series: 'meridian_ready_replicas{node="b1", site="b", peer_site="a"}', values: 1x10}
+      - {series: 'meridian_ready_replicas{node="b1", site="b", peer_site="b"}', values: 1x10}
+      - {series: 'meridian_ready_replicas{node="b2", site="b", peer_site="b"}', values: 1x5 2x4}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MeridianSiteTooWeak
+        exp_alerts:
+          - exp_labels: {severity: page, peer_site: b}
+            exp_annotations:
+              summary: Site b has under two ready replicas of a partition, so it could not take over.
+              runbook: docs/runbook.md#meridiansitetooweak
+      - {eval_time: 10m, alertname: MeridianSiteTooWeak}
+
   - name: a witness that looks ready at the start of each long write still pages
     interval: 10s
     input_series:

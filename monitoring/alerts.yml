@@ -50,10 +50,13 @@ groups:
           summary: The witness answers but does not keep up, so neither site could take over.
           runbook: docs/runbook.md#meridianwitnessnotready
 
+      # Only a site's own nodes can tell whether they reach each other.
       - alert: MeridianSiteTooWeak
         expr: >-
           max by (peer_site) (meridian_ready_replicas{site!="witness"} unless on (node) meridian_grant == 1
             unless on (node) meridian_mode{mode="unavailable"} == 1) < 2
+          or max by (peer_site) ((meridian_ready_replicas{site="a", peer_site="a"} or meridian_ready_replicas{site="b", peer_site="b"})
+            unless on (node) meridian_grant == 1 unless on (node) meridian_mode{mode="unavailable"} == 1) < 2
         for: 2m
         labels: {severity: page}
         annotations:
