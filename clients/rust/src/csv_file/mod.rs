@@ -199,7 +199,7 @@ impl<const N: usize> CsvFile<N> {
         Ok(())
     }
 
-    /// A row with an unquoted 2,500 or 25,50 has the right number of cells if it also leaves out a later
+    /// A row with an unquoted 2,500 or 25,50 has the right number of cells if it also leaves out
     /// one that it does not need. It is refused if it would be valid when read in that way.
     fn check_no_sum_is_split<T>(&self, parse: Parser<N, T>) -> Result<(), BadFile> {
         let is_sum = |it: &&Column| matches!(it.holds, Holds::Money | Holds::Limit);
@@ -218,16 +218,26 @@ impl<const N: usize> CsvFile<N> {
                 })
                 .any(|commas| parse(self.cells(|at| shifted(at, sum, &optional[..commas]))).is_ok())
         };
+        // Or the sum's start takes the place of the optional cell before it. A longer number is a reference.
+        let may_start_it = |before: &usize| {
+            is_optional(before)
+                && unquoted(*before).is_some_and(|it| matches!(split_digits(&it), (1..=3, "")))
+                && unquoted(before + 1).is_some_and(|it| may_continue_a_sum(&it))
+        };
         for &Column { name, at: sum, .. } in self.columns.iter().rev().filter(is_sum) {
             if self.records.delimiter == b','
-                && let (Some(start), Some(end)) = (unquoted(sum), unquoted(sum + 1))
-                && may_be_split(sum)
+                && let Some(at) = (unquoted(sum).is_some() && may_be_split(sum))
+                    .then_some(sum)
+                    .or_else(|| sum.checked_sub(1).filter(may_start_it))
+                && let (Some(start), Some(end)) = (unquoted(at), unquoted(at + 1))
             {
+                let (own, neighbour) =
+                    if at == sum { (&start, "next") } else { (&end, "previous") };
                 return Err(self.bad(format!(
-                    "{name} {}: with the next cell it reads as one number, {start},{end}. Write \
+                    "{name} {}: with the {neighbour} cell it reads as one number, {start},{end}. Write \
                      amounts in minor units with digits only. If the two are separate, put one of \
                      them in quotes, move a column, or save the file with semicolons",
-                    quote(&start)
+                    quote(own)
                 )));
             }
         }
@@ -292,6 +302,8 @@ impl Header {
 /// No currency in use has over three decimals, so a longer number is a reference, unless an exponent or a
 /// currency follows it. A lone 0 would not change the sum. Further digits make a date or a code.
 fn may_continue_a_sum(next: &str) -> bool {
+    // A remark in brackets may have any digits.
+    let next = next.strip_suffix(')').and_then(|it| it.split_once('(')).map_or(next, |it| it.0);
     let (digits, mut rest) = split_digits(next);
     while digits == 3
         && let Some((1.., after)) = rest.strip_prefix(['.', ' ', '\'']).map(split_digits)
@@ -299,12 +311,17 @@ fn may_continue_a_sum(next: &str) -> bool {
         rest = after;
     }
     let unit = rest.trim();
-    let power = unit.strip_prefix(['E', 'e']).map(|it| split_digits(it.trim_start_matches('+')));
+    let power =
+        unit.strip_prefix(['E', 'e']).map(|it| split_digits(it.trim_start_matches(['+', '-'])));
     let is_currency = unit.len() == 3 && unit.bytes().all(|it| it.is_ascii_uppercase())
         || unit.ends_with(|it| matches!(it, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}'));
     let may_be_unit =
         !unit.contains(|it: char| it.is_ascii_digit()) && (digits <= 3 || is_currency);
-    digits > 0 && next != "0" && (may_be_unit || matches!(power, Some((1..=2, ""))))
+    // No date begins with three digits.
+    let may_be_remark = digits == 3 && rest.starts_with(' ');
+    digits > 0
+        && next != "0"
+        && (may_be_unit || may_be_remark || matches!(power, Some((1..=2, ""))))
 }
 
 /// Returns how many digits the text begins with, and what follows them.

@@ -1,0 +1,29 @@
+# clients-746: `batch` misread more forms of a number with a comma in it
+
+**Status:** Partly fixed. An account with a comma in it can still be misread.
+
+**Found by:** Models acting as testers.
+
+## How it showed
+Each row was typed by hand, with an unquoted comma in a number and one optional cell too few.
+
+| Columns | Cells | Paid |
+|---|---|---|
+| `name,amount` | `2,500` | 500 |
+| `amount,note` | `25,500.00 (inv 12)`, or `25,5E-02` | 25 |
+| `credit,amount,note` | `1,234,5000` | 234 to account 1 |
+
+## Cause
+The check of [clients-512](clients-512-an-amount-with-two-commas.md) looked only after an amount, and took further digits there for a date or a code.
+
+## Fix
+It also looks at an optional cell before the amount, passes over a remark in brackets or after three digits, and knows a negative exponent.
+
+The third row has the very bytes that a spreadsheet saves for 234 to account 1, with the note 5000. Refusing it would refuse each file that has a short account, an amount of three digits and an invoice number.
+People write commas in sums, and hardly ever in account numbers, so that would stop many sound files for one such row. A file with semicolons or quotes has only one reading.
+
+## Tests
+The rows are in `clients/rust/tests/client/csv.rs`, where the first two kinds failed without the fix. `a_row_with_a_comma_in_its_account_and_a_cell_too_few_is_refused` is expected to fail.
+
+## Cost
+An amount of up to three digits needs quotes if it directly follows a reference or an ignored cell of up to three digits.
