@@ -39,12 +39,16 @@ const STRIDE: u64 = 200;
 const BETWEEN_STRIDES: Duration = Duration::from_millis(50);
 /// It stops at entries that are 35 days old, so a duty that is never done does not cost the whole log.
 const HORIZON_MS: u64 = 35 * 86_400_000;
+const BEYOND_ANY_LOG: u64 = 1 << 48;
 
 /// When each duty was last finished, in Unix milliseconds, or 0 if none was found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub(crate) struct Duties {
     /// The length of the audit log.
     entries: u64,
+    /// How many of the last entries must be read again, because the oldest of them could not be read.
+    #[serde(skip)]
+    unfinished: u64,
     cutoff_ms: u64,
     /// These three are `None` before [`Rules::OVERSIGHT`], when the log does not record them.
     backup_ms: Option<u64>,
@@ -56,7 +60,16 @@ pub(crate) struct Duties {
 }
 
 impl Duties {
-    pub fn times(self) -> impl Iterator<Item = (&'static str, u64)> {
+    /// Whether a duty that was not found is known not to have been done.
+    pub fn is_complete(&self) -> bool {
+        self.unfinished == 0
+    }
+
+    pub fn known_times(self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.times().filter(move |&(_, at_ms)| at_ms > 0 || self.is_complete())
+    }
+
+    fn times(self) -> impl Iterator<Item = (&'static str, u64)> {
         [
             ("cutoff", Some(self.cutoff_ms)),
             (BACKUP, self.backup_ms),
@@ -93,21 +106,22 @@ impl Duties {
     }
 
     /// Reads the entries that are new, from the end backwards, until the rest are too old to matter.
+    /// Old ones may be in an object that is lost, which must not hide the verdicts after them.
     async fn updated(mut self, log: &impl Log, now_ms: u64) -> Option<Self> {
-        let known = self.entries;
-        self.entries = length(log, known).await?;
-        let mut end = self.entries;
+        let known = self.entries - std::mem::take(&mut self.unfinished);
+        self.entries = length(log, self.entries).await?;
+        let (mut end, mut stride) = (self.entries, STRIDE);
         while end > known {
-            let start = end.saturating_sub(STRIDE).max(known);
-            let (mut after, mut oldest_ms) = (start, u64::MAX);
-            while after < end {
-                let page = log.page(after, (end - after) as u32).await?;
-                after = page.last()?.number;
-                for entry in &page {
-                    self.take(entry);
-                    oldest_ms = oldest_ms.min(written_ms(entry));
+            let start = end.saturating_sub(stride).max(known);
+            let Some(oldest_ms) = self.take_all(log, start, end).await else {
+                stride = (end - start) / 2;
+                if stride == 0 {
+                    self.unfinished = self.entries - known;
+                    // Only its last entry proves the log's length.
+                    return (end < self.entries).then_some(self);
                 }
-            }
+                continue;
+            };
             if oldest_ms < now_ms.saturating_sub(HORIZON_MS)
                 || self.times().all(|(_, at_ms)| at_ms >= oldest_ms)
             {
@@ -117,6 +131,20 @@ impl Duties {
             sleep(BETWEEN_STRIDES).await;
         }
         Some(self)
+    }
+
+    /// Returns when the oldest of those entries was written.
+    async fn take_all(&mut self, log: &impl Log, mut after: u64, end: u64) -> Option<u64> {
+        let mut oldest_ms = u64::MAX;
+        while after < end {
+            let page = log.page(after, (end - after) as u32).await?;
+            after = page.last()?.number;
+            for entry in &page {
+                self.take(entry);
+                oldest_ms = oldest_ms.min(written_ms(entry));
+            }
+        }
+        Some(oldest_ms)
     }
 }
 
@@ -140,7 +168,13 @@ impl Log for Session {
 async fn length(log: &impl Log, mut at_least: u64) -> Option<u64> {
     let (mut step, mut has_overshot) = (1, false);
     while step > 0 {
-        if log.page(at_least + step - 1, 1).await?.is_empty() {
+        let after = Some(at_least + step - 1).filter(|&it| it < BEYOND_ANY_LOG)?;
+        let is_beyond = match log.page(after, 1).await {
+            Some(page) => page.is_empty(),
+            // If the ledger answers otherwise, this entry is there and cannot be read.
+            None => log.page(BEYOND_ANY_LOG, 1).await.map(|_| false)?,
+        };
+        if is_beyond {
             has_overshot = true;
         } else {
             at_least += step;
@@ -266,6 +300,22 @@ mod tests {
         assert_eq!((read(first, &log).await, log.entries_read.take()), (first, 0));
         log.len += 500;
         assert_eq!(read(first, &log).await, duties(1_000_500, [1_000_001, 999_800, 999_001]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lost_beginning_of_the_log_hides_no_later_verdict_and_shows_no_duty_as_missed() {
+        struct Lost<'a>(&'a Minutes);
+        impl Log for Lost<'_> {
+            async fn page(&self, after: u64, limit: u32) -> Option<Vec<AuditEntry>> {
+                self.0.page(after, limit).await.filter(|_| after >= 90)
+            }
+        }
+        let log =
+            Minutes { len: 100, backups: vec![5], cutoff: 0, verify: 91, entries_read: 0.into() };
+        let part = duties(0, [0; 3]).updated(&Lost(&log), 100 * MINUTE_MS).await.unwrap();
+        let times = [(VERIFY, 91 * MINUTE_MS), (BACKUP_CHECK, 92 * MINUTE_MS)];
+        assert_eq!(Vec::from_iter(part.known_times()), times);
+        assert_eq!(read(part, &log).await, duties(100, [5, 0, 91]));
     }
 
     #[test]

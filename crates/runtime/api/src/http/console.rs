@@ -35,6 +35,6 @@ pub(super) async fn views(
         return Ok(Json(ConsoleViews { views: vec![sorted(view.without_accounts())] }));
     }
     let mut view = sorted(view);
-    view["duties"] = sorted(shared.duties.latest(&session));
+    view["duties"] = sorted(shared.duties.latest(&session).filter(|it| it.is_complete()));
     Ok(Json(ConsoleViews { views: vec![view] }))
 }

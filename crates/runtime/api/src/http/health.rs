@@ -69,7 +69,7 @@ pub(super) async fn metrics(
     let business = session.operator().is_some_and(|it| it.may_watch()).then(|| {
         let duties = shared.duties.latest(&session);
         Business {
-            duties: duties.into_iter().flat_map(Duties::times).collect(),
+            duties: duties.into_iter().flat_map(Duties::known_times).collect(),
             failures: duties.into_iter().flat_map(Duties::failures).collect(),
             expiries: shared.callers.expiries(),
         }
