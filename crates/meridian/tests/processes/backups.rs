@@ -5,9 +5,8 @@ use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use client::Endpoint;
 use futures_util::future::join_all;
@@ -128,25 +127,28 @@ fn a_restored_ledger_finishes_the_admin_operations_that_were_under_way_at_its_cu
         audit_log(&dir, words).iter().filter(|it| it["action"] == "fund").count() as u64
     };
     let cluster = dir.cluster();
-    let (is_done, mut fundings) = (AtomicBool::new(false), 0);
+    let mut fundings = 0;
     std::thread::scope(|scope| {
+        let searching = Arc::new(());
+        let search = Arc::downgrade(&searching);
         let endpoint = Endpoint::new(&cluster, &cluster.nodes[0], Caller::Operator).unwrap();
         scope.spawn(|| {
-            let (endpoint, began) = (endpoint, Instant::now());
+            let (endpoint, search) = (endpoint, search);
             let operator = async |first: u128| {
-                let goes_on = |_: &u128| !is_done.load(SeqCst) && began.elapsed() < TIMEOUT;
+                let goes_on = |_: &u128| search.strong_count() > 0;
                 for number in (first << 64..).take_while(goes_on) {
                     let _ = endpoint.ask(fund(number), TIMEOUT).await;
                 }
             };
             block_on(join_all((1..=32).map(operator)));
         });
-        until(|| {
+        // Whether a cut falls there is chance, so a slow machine needs as many tries as a fast one.
+        let is_found = (0..200).any(|_| {
             let contents = take();
             fundings = count(&contents, "postings");
             fundings > audited(&format!("audit --limit {}", count(&contents, "audit_entries")))
         });
-        is_done.store(true, SeqCst);
+        assert!(is_found, "no cut fell between a funding and its audit entry");
     });
 
     dir.succeed("lab restore --from backups --dir .");
