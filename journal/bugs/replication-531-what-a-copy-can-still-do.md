@@ -1,6 +1,6 @@
 # replication-531: Two reverted machines can lose a transfer, and a reverted leader gives early times
 
-**Status:** Open. Both take a revert with memory that loses under a second, on a hypervisor without a generation counter.
+**Status:** The early time is fixed if the wall clock goes on. The rest is open. Both take a revert with memory that loses under a second, on a hypervisor without a generation counter.
 
 **Found by:** The model that built [wide quorums](../decisions/530-wide-quorums.md), in the simulator.
 
@@ -13,9 +13,28 @@ Revert both, and the four see just what they would if the other site had died be
 
 With such commits, any stalled disk would cost a round trip to the witness, and the witness and any one machine would stop the ledger. We did not build that, and three reverts would defeat it.
 
+A second model checked the proof, and agrees. It holds for any protocol, since the four have no trace of the commit. It covers a commit that waits for a machine's memory too.
+Its one premise is that a whole site and the witness can take over. The only escape breaks another promise: that the ledger serves with the witness and a machine dead.
+
 ## An early time
-A reverted leader's timers have gone back with it. Until it is reminded of its answers, it stamps entries by them, and a script saw a settlement time 769 ms before the transfer was sent. A deadline can be missed by as much.
-No fix was tried. The leader cannot tell if its wall clock has gone back too, so the followers would have to refuse an entry whose time is old, and they decode no entry before they acknowledge it.
+A reverted leader's timers have gone back with it. A script saw a settlement time 769 ms before the transfer was sent, with every wall clock right.
+
+A node takes a leap of its wall clock for a fault until two others agree with it. Meanwhile it reports its steady clock, which had stood still. That gave three early times:
+
+| Cause | Early by | Fix |
+|---|---|---|
+| After the leap the leader heard one peer first, and of two clocks the earlier wins | The time lost | For up to a second after a leap, there is no time if it would be early by all the clocks that have not jumped, and those all agree with the leap |
+| The reverted machine was a new leader's only peer, and its report capped the time | 200 ms less | The same rule, for a peer's leap |
+| After a leap of under 200 ms the leader kept its old reports, which capped the time | Up to about 100 ms | That cap rises by the leap |
+
+A correction now also lifts the limit of one drop of the readings a second, because taking the snapshot may have paused the machine.
+A time is still at most 200 ms ahead of the median. After a leap, an epoch may wait for the next reports.
+
+## If the wall clock goes back too
+Nothing on the machine then shows that time has passed, and it stamps entries by its wrong clock until its peers' reports arrive.
 
 ## Tests
-`two_reverted_machines_are_all_that_two_quorums_share` and `reverted_leader_gives_no_early_settlement_time` are expected to fail.
+`reverted_leader_gives_no_early_settlement_time` and `leader_that_is_reverted_by_any_short_time_gives_no_early_one` each fail in 3 seeds of 6 without the fix.
+The scripts that revert a machine across a cut no longer excuse early times, and `reverted_machine_is_in_two_majorities_of_the_only_site` then fails in 5. No real virtual machine was reverted.
+
+`two_reverted_machines_are_all_that_two_quorums_share` and `leader_that_is_reverted_with_its_wall_clock_gives_no_early_time` are expected to fail.

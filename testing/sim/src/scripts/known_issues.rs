@@ -45,12 +45,13 @@ known_issues![
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
-    reverted_leader_gives_no_early_settlement_time: ProductionRoles => "before its transfer was sent",
+    leader_that_is_reverted_with_its_wall_clock_gives_no_early_time: ProductionRoles => "before its transfer was sent",
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
     two_slow_machines_of_a_site_cause_no_slow_answers: RotatingRoles => "over 0ns",
     machine_dies_and_then_the_other_site_before_the_rules_are_switched: ProductionRoles & FirstRules => "partitions settle transfers",
     site_with_a_slow_learner_takes_over_within_200_ms: ProductionRoles => "the takeover waits for the slow disk",
     lone_site_that_is_cut_from_the_witness_loses_its_leader => "partitions settle transfers and",
+    cut_leaves_a_learner_of_the_witnesss_side_on_the_other: ProductionRoles => "partitions settle transfers",
     lone_site_gets_a_machine_back_while_the_witness_is_down: ProductionRoles => "partitions settle transfers and",
     site_dies_just_after_a_learner_of_the_other_has_got_a_vote: ProductionRoles => "partitions settle transfers and",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
@@ -102,14 +103,12 @@ fn node_whose_wrong_balance_fits_its_check_value_does_not_report_it(world: &mut 
     expect_no_wrong_balance(world, |world, account| world.corrupt_balance(B3.id(), account));
 }
 
-/// Nobody that a1 meets has heard from it since the snapshot, so it goes on by its own timers.
-fn reverted_leader_gives_no_early_settlement_time(world: &mut World) {
-    let snapshot = quiesce_and_take_snapshot(world, A1);
-    world.cut(ALL, ALL);
-    world.wait(700..=750);
-    revert(world, snapshot);
-    world.repair_links();
-    world.pay_until_settled(A1);
+/// Nothing on a1 shows that time has passed, until its peers' next reports arrive.
+fn leader_that_is_reverted_with_its_wall_clock_gives_no_early_time(world: &mut World) {
+    super::wide_quorums::pay_at_a_reverted_leader(world, 750..=750, |world| {
+        let now = world.now;
+        world.machine_mut(A1.id()).wall_clock.set(now, -750, 100);
+    });
 }
 
 /// To a2, b1 and the three others, this is the same as if a1 and b2 had died, in which case they must serve.
@@ -190,6 +189,14 @@ fn wiped_node_copies_the_old_history_before_it_votes(world: &mut World) {
 /// Two machines of a lone site are a wide quorum only with the witness.
 fn lone_site_that_is_cut_from_the_witness_loses_its_leader(world: &mut World) {
     super::degraded::new_leader_hears_of_the_witness_only_through_the_other_site(world);
+}
+
+/// A copy of a1 could be committing with a3 and site B.
+fn cut_leaves_a_learner_of_the_witnesss_side_on_the_other(world: &mut World) {
+    world.cut(A1 | A2 | W, A3 | B);
+    world.wait_about_a_second();
+    world.expect_reason(A1, "a3, b1, b2 to come back");
+    world.expect_service_at(A1);
 }
 
 /// a1 cannot finish restart recovery without the witness, and the other two are no wide quorum.

@@ -4,6 +4,8 @@
 //!
 //! The later scripts show what those quorums still survive, and where they wait.
 
+use std::ops::RangeInclusive;
+
 use replication::Site;
 
 use super::degraded::lose_site_b;
@@ -33,6 +35,8 @@ scripts![
     learner_is_cut_from_its_neighbours_and_then_the_other_site_dies: ProductionRoles,
     majority_is_enough_until_the_rules_are_switched: ProductionRoles & FirstRules,
     learner_that_has_returned_stands_in_for_a_voter_without_the_witness: ProductionRoles,
+    reverted_leader_gives_no_early_settlement_time: ProductionRoles,
+    leader_that_is_reverted_by_any_short_time_gives_no_early_one: ProductionRoles,
 ];
 
 /// Sends a transfer, and returns whether it has settled in a time that is too short to count as lost.
@@ -179,8 +183,6 @@ fn change_sides(world: &mut World, (machine, snapshot): (Nodes, Snapshot), secon
     world.pause((ALL - second) & world.running(), FOR_EVER);
     world.wait(20..=30);
     revert(world, snapshot);
-    // Its timers have gone back too: see `reverted_leader_gives_no_early_settlement_time`.
-    world.machine_mut(machine.id()).has_had_a_wrong_clock = true;
     world.reconnect(machine, second);
     world.pay(machine);
     expect_one_side_at_most(world, has_settled, machine);
@@ -258,4 +260,28 @@ fn learner_is_cut_from_its_neighbours_and_then_the_other_site_dies(world: &mut W
 fn majority_is_enough_until_the_rules_are_switched(world: &mut World) {
     world.kill(B2 | B3 | W);
     world.expect_service();
+}
+
+/// Nobody that a1 meets has heard from it since the snapshot. Only its wall clock shows that its timers have gone back.
+fn reverted_leader_gives_no_early_settlement_time(world: &mut World) {
+    pay_at_a_reverted_leader(world, 700..=750, |_| {});
+}
+
+pub fn pay_at_a_reverted_leader(
+    world: &mut World,
+    lost: RangeInclusive<u64>,
+    then: fn(&mut World),
+) {
+    let snapshot = quiesce_and_take_snapshot(world, A1);
+    world.cut(ALL, ALL);
+    world.wait(lost);
+    revert(world, snapshot);
+    then(world);
+    world.repair_links();
+    world.pay_until_settled(A1);
+    let_the_sides_meet(world);
+}
+
+fn leader_that_is_reverted_by_any_short_time_gives_no_early_one(world: &mut World) {
+    pay_at_a_reverted_leader(world, 30..=400, |_| {});
 }

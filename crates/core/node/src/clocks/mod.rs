@@ -94,8 +94,10 @@ pub(crate) struct Clocks {
     /// Whether an entry needs the other site to commit.
     needs_other_site: bool,
     ledger_time: Timestamp,
-    /// When the readings were last dropped, because the monotonic clock may have stood still.
+    /// When the readings were last dropped, because the monotonic clock may have stood still. A correction clears it.
     forgot_at: Option<Time>,
+    /// When a peer last began to report a wall clock that has jumped ahead.
+    peer_leapt_at: Option<Time>,
     /// When the monotonic clock last jumped, or this process woke from a pause.
     jumped_at: Time,
     to_echo: BTreeMap<NodeId, ToEcho>,
@@ -146,8 +148,18 @@ impl Reading {
         self.jump_ms() > LEAD_MAX_MS
     }
 
+    fn has_leapt(&self) -> bool {
+        self.has_jumped() && self.wall_clock > self.steady_clock
+    }
+
     fn believed(&self) -> Timestamp {
         if self.has_jumped() { self.steady_clock } else { self.wall_clock }
+    }
+
+    /// The time of this steady clock, if it agrees with another node's jump.
+    fn support_for(&self, jumped: Self) -> Option<Timestamp> {
+        let time = self.advanced_to(jumped.heard_at).steady_clock;
+        sides_with(time.0.abs_diff(jumped.wall_clock.0), jumped.jump_ms()).then_some(time)
     }
 
     fn advanced_to(&self, now: Time) -> Self {
@@ -205,7 +217,7 @@ impl Clocks {
             && let Some(time) = self.confirmation_of(reading).or_else(|| self.witness_to(reading))
         {
             self.steady.iter_mut().for_each(|steady| steady.set(time));
-            self.corrected_at = now;
+            (self.corrected_at, self.forgot_at) = (now, None);
             self.carried.forget();
             (self.agreed, self.is_contradicted) = (None, false);
             (reading.steady_clock, reading.is_confirmed, self.is_confirmed) = (time, false, false);
@@ -222,9 +234,22 @@ impl Clocks {
                 (Some(now), self.incarnation.wrapping_add(1 << 48));
             self.readings.clear();
             self.slow_readings.clear();
-            self.witness = None;
+            (self.witness, self.ask_witness_at) = (None, Time::ZERO);
             self.awaiting_echo.extend(self.to_echo.keys());
         }
+    }
+
+    /// Whether a steady clock that has just stood still would hold the time back, as the earlier of two may. Every clock
+    /// that has not jumped agrees with its wall clock's leap, so its node is about to correct it.
+    fn awaits_correction(&self, now: Time) -> bool {
+        let readings = || self.all().map(|(_, reading, _)| reading.advanced_to(now));
+        let agreed = |leapt| {
+            readings().filter(|it| !it.has_jumped()).map(|it| it.support_for(leapt)).min()?
+        };
+        let is_ahead =
+            |time| self.time_by_readings(now).is_some_and(|it| later(it, SKEW_MAX_MS) < time);
+        self.forgot_at.max(self.peer_leapt_at).is_some_and(|at| now < at + READING_EXPIRES_AFTER)
+            && readings().filter(Reading::has_leapt).filter_map(agreed).any(is_ahead)
     }
 
     /// Whether the clock has jumped, and the witness's or two peers' have stayed with the time before.
@@ -241,12 +266,9 @@ impl Clocks {
     /// A jump was a correction if two peers' steady clocks agree with it. The witness stands in if only one
     /// peer is heard, and a clock that was never confirmed needs no second. Returns the time of such a clock.
     fn confirmation_of(&self, jumped: Reading) -> Option<Timestamp> {
-        let Reading { wall_clock, heard_at: now, .. } = jumped;
         let witness = self.witness.iter().map(|it| &it.0).filter(|_| self.readings.len() == 1);
-        let steady =
-            self.readings.values().chain(witness).map(|it| it.advanced_to(now).steady_clock);
         let agreeing =
-            steady.filter(|it| sides_with(it.0.abs_diff(wall_clock.0), jumped.jump_ms()));
+            self.readings.values().chain(witness).filter_map(|it| it.support_for(jumped));
         let one_is_enough =
             !self.is_confirmed && !self.needs_other_site && self.readings.len() == 1;
         agreeing.clone().min().filter(|_| one_is_enough || agreeing.count() >= 2)
@@ -476,7 +498,12 @@ impl Clocks {
         };
         let reading = Reading::of(report, now);
         match round_trip(report.echo, self.incarnation, now) {
-            Some(time) if time <= ROUND_TRIP_MAX => _ = self.readings.insert(from, reading),
+            Some(time) if time <= ROUND_TRIP_MAX => {
+                let before = self.readings.insert(from, reading);
+                if reading.has_leapt() && !before.is_some_and(|it| it.has_leapt()) {
+                    self.peer_leapt_at = Some(now);
+                }
+            }
             Some(time) if time <= SLOW_ROUND_TRIP_MAX => {
                 _ = self.slow_readings.insert(from, (reading, time))
             }
@@ -523,18 +550,23 @@ impl Clocks {
         self.hears_each_site()
             && self.readings.values().any(|it| now <= it.heard_at + JUMP_MIN)
             && self.readings.values().all(|it| it.heard_at >= self.jumped_at)
+            && !self.awaits_correction(now)
     }
 
     /// The time for an entry that this node logs now.
     pub fn entry_time(&self, now: Time) -> Option<Timestamp> {
-        if !self.give_a_time(now) {
-            return None;
-        }
-        let own = self.own?.1.advanced_to(now).believed();
+        self.give_a_time(now).then(|| self.time_by_readings(now))?
+    }
+
+    fn time_by_readings(&self, now: Time) -> Option<Timestamp> {
+        let reading = self.own?.1.advanced_to(now);
+        let own = reading.believed();
         let earliest =
             self.estimate(now).filter(|it| !self.lacks_witness_for(it.0, now))?.0.earliest;
         // Jumps of the monotonic clock that are too small to notice could add up, but do not move this.
         let reported = self.readings.values().map(Reading::believed).max()?;
+        // The reports are older than they seem if that clock has stood still, which shows as a small leap.
+        let reported = later(reported, own.0.saturating_sub(reading.steady_clock.0));
         Some(own.max(earliest).min(later(earliest.min(reported), LEAD_MAX_MS)))
     }
 
