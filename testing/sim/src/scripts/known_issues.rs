@@ -40,7 +40,6 @@ macro_rules! known_issues {
 }
 
 known_issues![
-    site_without_its_learner_takes_over_after_a_short_absence_of_the_witness: ProductionRoles => "partitions settle transfers",
     power_fails_during_a_grant_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
@@ -49,7 +48,6 @@ known_issues![
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
     two_slow_machines_of_a_site_cause_no_slow_answers: RotatingRoles => "over 0ns",
     machine_dies_and_then_the_other_site_before_the_rules_are_switched: ProductionRoles & FirstRules => "partitions settle transfers",
-    site_with_a_slow_learner_takes_over_within_200_ms: ProductionRoles => "the takeover waits for the slow disk",
     lone_site_that_is_cut_from_the_witness_loses_its_leader => "partitions settle transfers and",
     cut_leaves_a_learner_of_the_witnesss_side_on_the_other: ProductionRoles => "partitions settle transfers",
     lone_site_gets_a_machine_back_while_the_witness_is_down: ProductionRoles => "partitions settle transfers and",
@@ -138,16 +136,6 @@ fn machine_dies_and_then_the_other_site_before_the_rules_are_switched(world: &mu
     world.expect_service();
 }
 
-/// A learner that is sidelined, but keeps up, is not excused.
-fn site_with_a_slow_learner_takes_over_within_200_ms(world: &mut World) {
-    world.slow_disks(B3, ms(60));
-    world.wait(2000..=2100);
-    let began = world.now;
-    world.kill(A);
-    world.pay_until_settled(B1);
-    check!(world.now - began <= ms(200), "the takeover waits for the slow disk");
-}
-
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had
 /// been frozen and site A had died, in which case they must serve.
 fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
@@ -209,15 +197,4 @@ fn site_dies_just_after_a_learner_of_the_other_has_got_a_vote(world: &mut World)
     super::second_site::witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters(
         world,
     );
-}
-
-/// The witness's silence ends the learner's excuse, and a new one would need a commit.
-fn site_without_its_learner_takes_over_after_a_short_absence_of_the_witness(world: &mut World) {
-    world.kill(B3);
-    world.wait_about_a_second();
-    world.cut(W, ALL);
-    world.wait(400..=500);
-    world.kill(A);
-    world.repair_links();
-    world.expect_service();
 }

@@ -13,6 +13,7 @@ use super::duplicates::{Snapshot, quiesce_and_take_snapshot, revert, take_snapsh
 use super::helpers::{P0, append};
 use super::scripts;
 use crate::clock::ms;
+use crate::failure::check;
 use crate::faults::FOR_EVER;
 use crate::nodes::*;
 use crate::world::World;
@@ -37,6 +38,11 @@ scripts![
     learner_that_has_returned_stands_in_for_a_voter_without_the_witness: ProductionRoles,
     reverted_leader_gives_no_early_settlement_time: ProductionRoles,
     leader_that_is_reverted_by_any_short_time_gives_no_early_one: ProductionRoles,
+    site_without_its_learner_takes_over_after_a_short_absence_of_the_witness: ProductionRoles,
+    site_with_a_slow_learner_takes_over_within_200_ms: ProductionRoles,
+    site_whose_learner_has_crashed_takes_over_after_a_long_absence_of_the_witness: ProductionRoles,
+    learner_that_was_cut_off_stands_in_soon_after_the_witness_has_crashed: ProductionRoles,
+    slow_learner_stands_in_for_a_voter_without_the_witness: ProductionRoles,
 ];
 
 /// Sends a transfer, and returns whether it has settled in a time that is too short to count as lost.
@@ -284,4 +290,59 @@ pub fn pay_at_a_reverted_leader(
 
 fn leader_that_is_reverted_by_any_short_time_gives_no_early_one(world: &mut World) {
     pay_at_a_reverted_leader(world, 30..=400, |_| {});
+}
+
+/// If the witness's silence ended the learner's excuse, a new one would need a commit.
+fn site_without_its_learner_takes_over_after_a_short_absence_of_the_witness(world: &mut World) {
+    world.kill(B3);
+    world.wait_about_a_second();
+    world.cut(W, ALL);
+    world.wait(400..=500);
+    world.kill(A);
+    world.repair_links();
+    world.expect_service();
+}
+
+/// The learner keeps up, and is excused because it is sidelined.
+fn site_with_a_slow_learner_takes_over_within_200_ms(world: &mut World) {
+    world.slow_disks(B3, ms(60));
+    world.wait(2000..=2100);
+    let began = world.now;
+    world.kill(A);
+    world.pay_until_settled(B1);
+    check!(world.now - began <= ms(200), "the takeover waits for the slow disk");
+}
+
+fn site_whose_learner_has_crashed_takes_over_after_a_long_absence_of_the_witness(
+    world: &mut World,
+) {
+    if world.origin.1.is_multiple_of(2) {
+        world.cut(W, ALL);
+    }
+    world.crash(B3);
+    world.wait_about_a_second();
+    world.cut(W, ALL);
+    world.wait(2000..=2100);
+    world.kill(A);
+    world.repair_links();
+    world.expect_service();
+}
+
+fn learner_that_was_cut_off_stands_in_soon_after_the_witness_has_crashed(world: &mut World) {
+    world.cut(B3, ALL);
+    world.wait_about_a_second();
+    world.crash(W);
+    world.wait(200..=250);
+    world.kill(B1);
+    world.repair_links();
+    world.expect_service();
+}
+
+fn slow_learner_stands_in_for_a_voter_without_the_witness(world: &mut World) {
+    world.slow_disks(B3, ms(60));
+    world.wait(2000..=2100);
+    world.kill(W);
+    world.wait(200..=250);
+    world.kill(B1);
+    world.expect_service();
 }

@@ -6,6 +6,8 @@
 //! Invariant: while the log has an excuse that has not taken effect, a quorum must be wide both with and without it.
 //! Some replicas may go by the one, and some by the other.
 
+use std::time::Duration;
+
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 
@@ -15,6 +17,9 @@ use crate::cluster_view::ClusterView;
 use crate::log::config::Control;
 use crate::topology::voters::{NodeSet, Voters};
 use crate::topology::{NodeId, Site};
+
+/// How long an absent learner's excuse outlasts a witness that counts as down, and may only be cut off.
+const SHORT_ABSENCE: Duration = Duration::from_millis(650);
 
 impl Replica {
     pub(super) fn is_wide_quorum(&self, cluster: &ClusterView, nodes: NodeSet) -> bool {
@@ -98,21 +103,42 @@ impl Replica {
         }
     }
 
-    /// The entry that makes a learner count again once it has caught up. No site can take over while the witness is
-    /// away, so an excuse would then only keep the learner from helping when it returns.
+    /// The entry that makes a learner count again, once it has caught up or the witness is gone.
+    ///
+    /// No site can take over while the witness is away, and an excuse keeps the learner from standing in for a voter.
+    /// But the witness may be back only after the other site has failed, when no new excuse can commit. No quorums
+    /// serve in both cases, so this goes by which of the two is likelier to help.
     pub(super) fn end_excuses(&self, cluster: &ClusterView, leader: &Leader) -> Option<Control> {
         let present = leader.peers.caught_up() - self.of_no_help(cluster, leader);
+        let may_witness_return = cluster.now() < leader.witness_up_at + SHORT_ABSENCE
+            && !cluster.peers.has_ended(self.group_config.witness);
+        let is_of_use = |learners: NodeSet| {
+            self.is_excuse_of_use(cluster, learners)
+                || may_witness_return && !leader.listening.covers(learners)
+        };
         self.change_excuses(|learners, is_excused| {
-            is_excused && !present.covers(learners) && self.is_witness_up(cluster)
+            is_excused && !present.covers(learners) && is_of_use(learners)
         })
     }
 
-    fn is_witness_up(&self, cluster: &ClusterView) -> bool {
-        cluster.data_statuses(self.group).any(|(_, it)| it.up.has(self.group_config.witness))
+    /// A process that has ended cannot stand in for a dead voter, because its restart recovery would wait for that.
+    fn is_excuse_of_use(&self, cluster: &ClusterView, learners: NodeSet) -> bool {
+        let has_ended = |node| cluster.peers.has_ended(node) && !self.is_reached(cluster, node);
+        self.is_reached(cluster, self.group_config.witness) || learners.iter().all(has_ended)
     }
 
-    /// The replicas that may keep up, and yet could not help their site to take over. One is about to move, or
-    /// reaches this leader and none of its running neighbours.
+    fn is_reached(&self, cluster: &ClusterView, node: NodeId) -> bool {
+        cluster.data_statuses(self.group).any(|(_, it)| it.up.has(node))
+    }
+
+    pub(super) fn note_if_witness_is_up(&mut self, cluster: &ClusterView) {
+        if self.is_reached(cluster, self.group_config.witness) {
+            self.leader.iter_mut().for_each(|leader| leader.witness_up_at = cluster.now());
+        }
+    }
+
+    /// The replicas that may keep up, and yet could not help their site to take over in time. One is about to move,
+    /// or reaches this leader and none of its running neighbours, or is the only slow one of its site.
     fn of_no_help(&self, cluster: &ClusterView, leader: &Leader) -> NodeSet {
         let is_apart = |node| {
             let neighbours = self.group_config.beside(node) & cluster.peers.fresh();
@@ -120,7 +146,10 @@ impl Replica {
                 cluster.status(node, self.group).map_or(neighbours, |it| it.up | it.fresh);
             !neighbours.is_empty() && (neighbours & reached).is_empty()
         };
-        self.leaver() | leader.peers.caught_up().those(is_apart)
+        let caught_up = leader.peers.caught_up();
+        let prompt = leader.listening.those(|node| !cluster.is_sidelined(node));
+        let slow = (caught_up - prompt).those(|node| prompt.covers(self.group_config.beside(node)));
+        self.leaver() | caught_up.those(is_apart) | slow
     }
 
     /// The entry that excuses a learner which is away or of no help, so that its site can take over without it.
@@ -132,9 +161,10 @@ impl Replica {
             next.note(0, control);
             cluster.is_quorum(self.group, next.voters, leader.peers.caught_up())
         };
-        self.change_excuses(|learners, is_excused| is_excused || !present.covers(learners))
+        let is_due =
+            |learners| !present.covers(learners) && self.is_excuse_of_use(cluster, learners);
+        self.change_excuses(|learners, is_excused| is_excused || is_due(learners))
             .filter(|_| cluster.is_switched == Some(true) && cluster.needs_wide_quorums())
-            .filter(|_| self.is_witness_up(cluster))
             .filter(can_commit)
     }
 
