@@ -20,3 +20,15 @@ It is now excused while both its neighbours are up and not sidelined, and the wi
 The tester's case now pauses for 0.1 s on a lab. `site_with_a_slow_learner_takes_over_within_200_ms` fails in every seed without the fix.
 
 **Cost.** If the witness and one of those neighbours die at the same moment, the ledger waits, as it does with a dead learner. `slow_learner_stands_in_for_a_voter_without_the_witness` has them 200 ms apart.
+
+## Before rules 6
+A site that lacked a machine got no grant, and an eviction of the other site stayed pending. The witness executes nothing, so it did not know that a majority was still enough.
+
+Each data node now tells it of rules below 6 every 100 ms, and of the switch at once. It goes by majorities while every live replica of partition 0 has said so in the last 400 ms.
+The message is one that the protocol has, and an earlier witness ignores it. Beside earlier data nodes, the witness behaves as before.
+
+**Why it is safe.** The witness counts no commit and no vote. A wrong belief could only give the grant to a site that must then wait for its third machine.
+
+**Tests.** `machine_dies_and_then_the_other_site_before_the_rules_are_switched` and `site_that_lacks_a_machine_serves_alone_on_request_before_the_rules_are_switched` fail in every seed without the fix.
+`grant_goes_to_the_whole_site_just_after_the_rules_are_switched` guards the switch. The tester's eviction now succeeds on a lab with data of `195606a9`.
+The simulator's list of what the witness may be sent has gained the number of the rules.

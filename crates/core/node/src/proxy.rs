@@ -14,6 +14,7 @@ use replication::{
 };
 
 use crate::Time;
+use crate::early_rules::WIDE_QUORUMS_FROM;
 use crate::handover::{
     Committed, Demand, GroupView, HAND_OVER_EVERY, News, Order, PeerView, Positions, Proposal,
     Round, ToExecution, ToReplication, View,
@@ -201,9 +202,11 @@ impl ReplicatorProxy {
 
     /// One replica that has passed the switch is enough.
     pub fn note_rules(&mut self, rules: ledger::Rules) {
-        let is_switched = rules >= ledger::Rules::V6;
-        if Some(is_switched) > self.is_switched {
-            self.is_switched = Some(is_switched);
+        self.set_switched(rules >= WIDE_QUORUMS_FROM || self.is_switched == Some(true));
+    }
+
+    pub fn set_switched(&mut self, is_switched: bool) {
+        if self.is_switched.replace(is_switched) != Some(is_switched) {
             self.order(Order::Switched(is_switched));
         }
     }

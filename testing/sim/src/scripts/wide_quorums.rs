@@ -43,6 +43,9 @@ scripts![
     site_whose_learner_has_crashed_takes_over_after_a_long_absence_of_the_witness: ProductionRoles,
     learner_that_was_cut_off_stands_in_soon_after_the_witness_has_crashed: ProductionRoles,
     slow_learner_stands_in_for_a_voter_without_the_witness: ProductionRoles,
+    machine_dies_and_then_the_other_site_before_the_rules_are_switched: ProductionRoles & FirstRules,
+    site_that_lacks_a_machine_serves_alone_on_request_before_the_rules_are_switched: FirstRules,
+    grant_goes_to_the_whole_site_just_after_the_rules_are_switched: FirstRules,
 ];
 
 /// Sends a transfer, and returns whether it has settled in a time that is too short to count as lost.
@@ -345,4 +348,31 @@ fn slow_learner_stands_in_for_a_voter_without_the_witness(world: &mut World) {
     world.wait(200..=250);
     world.kill(B1);
     world.expect_service();
+}
+
+/// No learner can be excused yet, so the witness must know that a majority is enough.
+fn machine_dies_and_then_the_other_site_before_the_rules_are_switched(world: &mut World) {
+    world.kill(B3);
+    world.wait_about_a_second();
+    world.kill(A);
+    world.expect_service();
+}
+
+fn site_that_lacks_a_machine_serves_alone_on_request_before_the_rules_are_switched(
+    world: &mut World,
+) {
+    world.kill(B3);
+    world.restart(W);
+    world.wait_about_a_second();
+    world.evict(Site::A);
+    world.expect("site B holds the grant", |world| world.grant(W).holder() == Some(Site::B));
+    world.expect_service_at(B1);
+}
+
+/// A witness that still went by majorities would give site A a grant that it could not use.
+fn grant_goes_to_the_whole_site_just_after_the_rules_are_switched(world: &mut World) {
+    world.upgrade();
+    world.kill(A3);
+    world.cut(A, B);
+    world.expect_service_at(B1);
 }
