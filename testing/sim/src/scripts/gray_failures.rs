@@ -32,6 +32,7 @@ scripts![
     leader_that_freezes_now_and_then_does_not_lead_again: ProductionRoles,
     leader_that_keeps_crashing_does_not_lead_again: ProductionRoles,
     two_slow_machines_are_sidelined_and_no_site_is_evicted,
+    two_slow_machines_of_a_site_cause_no_slow_answers: RotatingRoles,
     queue_between_the_sites_grows_until_one_is_evicted,
     site_with_slow_disks_is_evicted,
     large_site_with_slow_disks_is_evicted_as_soon: SixMachines,
@@ -149,16 +150,14 @@ fn leader_that_keeps_crashing_does_not_lead_again(world: &mut World) {
 fn two_slow_machines_are_sidelined_and_no_site_is_evicted(world: &mut World) {
     let (slow, longest) =
         world.rng.pick(&[(A1 | A2, 45), (B1 | B2, 45), (A1 | B1, 300), (A2 | B3, 300)]);
-    // Within one site they make commits wait for the witness, so a few answers are slow. That is a known issue.
-    let is_in_one_site = (slow & A).is_empty() || (slow & B).is_empty();
-    let limit = if is_in_one_site { ms(100) } else { Duration::ZERO };
     slow_two_machines(world, slow, longest);
-    world.watch(ms(1000)).expect_at_most(limit, TARGET);
+    world.watch(ms(1000)).expect_at_most(Duration::ZERO, TARGET);
     check!(world.sidelined() == slow, "{} are sidelined", world.sidelined());
     check!(world.grant(W).number == 0, "a site was evicted, although two nodes would have done");
 }
 
-pub fn expect_no_slow_answers_beside_two_slow_machines_of_a_site(world: &mut World) {
+/// Each commit needs a second machine of that site, or the witness.
+fn two_slow_machines_of_a_site_cause_no_slow_answers(world: &mut World) {
     slow_two_machines(world, A1 | A2, 45);
     (0..30).for_each(|_| world.watch(ms(1000)).expect_at_most(Duration::ZERO, TARGET));
 }

@@ -46,7 +46,6 @@ known_issues![
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
     leader_that_is_reverted_with_its_wall_clock_gives_no_early_time: ProductionRoles => "before its transfer was sent",
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
-    two_slow_machines_of_a_site_cause_no_slow_answers: RotatingRoles => "over 0ns",
     lone_site_that_is_cut_from_the_witness_loses_its_leader => "partitions settle transfers and",
     cut_leaves_a_learner_of_the_witnesss_side_on_the_other: ProductionRoles => "partitions settle transfers",
     lone_site_gets_a_machine_back_while_the_witness_is_down: ProductionRoles => "partitions settle transfers and",
@@ -120,11 +119,6 @@ fn two_reverted_machines_are_all_that_two_quorums_share(world: &mut World) {
     snapshots.into_iter().for_each(|snapshot| revert(world, snapshot));
     world.reconnect(A2 | B1, A2 | B1 | others);
     world.expect_refusal_at(B3);
-}
-
-/// Each commit needs a second machine of that site, or the witness.
-fn two_slow_machines_of_a_site_cause_no_slow_answers(world: &mut World) {
-    super::gray_failures::expect_no_slow_answers_beside_two_slow_machines_of_a_site(world);
 }
 
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had
