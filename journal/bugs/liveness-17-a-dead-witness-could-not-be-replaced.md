@@ -1,6 +1,6 @@
 # liveness-17: A leader that waited for a dead witness did not let it be replaced
 
-**Status:** Open again since [wide quorums](../decisions/530-wide-quorums.md). Two machines without the witness elect nobody, so nobody can log the replacement. No fix was tried.
+**Status:** Open again since [wide quorums](../decisions/530-wide-quorums.md). Two machines without the witness elect nobody, so nobody can log the replacement. That wait [guards a transfer](#why-it-must-wait).
 The way out is an empty witness under the old name and key, or `meridian recover`. The fix below still holds if all three machines of the site run.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
@@ -33,3 +33,9 @@ That wait breaks no promise beyond F14, which was given up for the loss of the w
 The site holds the grant, so nobody else commits, and reads could ask each partition's quorum for its commit index instead of logging a barrier. We did not build that second path for reads. It would serve only while every transfer is refused,
 and a mistake in it would be a wrong answer. `site_dies_and_then_the_witness_and_then_a_leader` demands reads before the change of leader, `retry` and the reason in the status after it, and service once a witness runs, even an empty one.
 The runbook had no row for that reason, and now has.
+
+## Why it must wait
+A lone site outlasts the death of a3, so a1, a2 and the witness can settle a transfer. Revert a2 with its memory, and let the other two die. a2 and a3 now see what they see in this bug.
+If they logged a new witness, the ledger would go on without that transfer, and nobody would be told. So giving up the witness's memory must be an operator's act.
+
+On a lab, the status waited for *a1, witness to come back*. An empty witness under the old name, key and address ended the wait in 1.4 s, and in 1.2 s if a1 had died first.

@@ -44,7 +44,7 @@ Learners and a witness without a vote are now asked in elections, and learners a
 
 | Faults | Ends when |
 |---|---|
-| A site dies, and a learner of the other within about half a second. Before rules 6, at any time after that learner | The learner is back if it was only cut off. Otherwise the site must return too, or `meridian recover` gives it up |
+| A site dies, and a learner of the other within about half a second | The learner is back if it was only cut off. Otherwise the site must return too, or `meridian recover` gives it up |
 | The witness is down, and two machines of one site | The witness is back if it was only cut off. Otherwise every voter must be |
 | A site serves alone with the other in contact, and lacks both the witness and one machine | The witness is back |
 | A lone site has lost a machine and the witness's machine. It cannot log a replacement of the witness | An empty witness starts under the old name and key, or `meridian recover` |
@@ -54,7 +54,7 @@ Learners and a witness without a vote are now asked in elections, and learners a
 | A cut between the sites leaves a learner of the witness's side on the other side. Neither side serves | The cut ends |
 | A reverted leader leaves two uncommitted branches, each on three replicas | [An operator chooses one](../../docs/runbook.md#a-log-has-two-branches) |
 
-The last five are from [liveness-650](../bugs/liveness-650-waits-that-bare-scripts-hid.md). Smaller ways out of them were not tried.
+The last five are from [liveness-650](../bugs/liveness-650-waits-that-bare-scripts-hid.md), which shows why they must stay.
 
 ## Tests
 `testing/sim/src/scripts/wide_quorums.rs` has the five scripts that were expected to fail. They required that three voters settle a transfer, and now only try. Three more cover a learner's copy, a lone site and random cuts.
