@@ -14,7 +14,7 @@ use super::helpers::{P0, append};
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::check;
-use crate::faults::FOR_EVER;
+use crate::faults::{BadDisk, FOR_EVER};
 use crate::nodes::*;
 use crate::world::World;
 
@@ -46,6 +46,8 @@ scripts![
     machine_dies_and_then_the_other_site_before_the_rules_are_switched: ProductionRoles & FirstRules,
     site_that_lacks_a_machine_serves_alone_on_request_before_the_rules_are_switched: FirstRules,
     grant_goes_to_the_whole_site_just_after_the_rules_are_switched: FirstRules,
+    witness_restarts_while_a_site_has_one_machine_left,
+    witness_that_has_polled_a_majority_meets_a_leader_with_its_forgotten_acknowledgement: ProductionRoles,
 ];
 
 /// Sends a transfer, and returns whether it has settled in a time that is too short to count as lost.
@@ -375,4 +377,36 @@ fn grant_goes_to_the_whole_site_just_after_the_rules_are_switched(world: &mut Wo
     world.kill(A3);
     world.cut(A, B);
     world.expect_service_at(B1);
+}
+
+/// Every wide quorum needs the witness, so its recovery entry cannot commit.
+fn witness_restarts_while_a_site_has_one_machine_left(world: &mut World) {
+    for machine in world.rng.pick(&[[B2, B3, W], [A1, A3, W], [W, B1, B2], [B3, W, B1]]) {
+        world.kill(machine);
+        world.wait_about_a_second();
+    }
+    if world.origin.1.is_multiple_of(2) {
+        world.swap_disk(W.id(), BadDisk::Empty);
+    }
+    world.start(W);
+    world.expect_service();
+}
+
+/// a1 has the witness's acknowledgement, and lacks only a second of site B. The invariants fail if the others drop that entry.
+fn witness_that_has_polled_a_majority_meets_a_leader_with_its_forgotten_acknowledgement(
+    world: &mut World,
+) {
+    world.quiesce();
+    world.hold(|packet| append(packet, ALL, A2 | B2 | B3) && packet.partition() == Some(P0));
+    world.pay(A1);
+    world.wait(40..=60);
+    world.cut(A1 | A3, ALL - A1 - A3);
+    world.kill(W);
+    world.swap_disk(W.id(), BadDisk::Empty);
+    world.start(W);
+    world.hold(|_| false);
+    world.reach("the witness has rejoined", |world| world.p0_replica(W).admitted);
+    world.wait(0..=40);
+    world.reconnect(A1 | A3, B3);
+    world.expect_service_at(B2);
 }
