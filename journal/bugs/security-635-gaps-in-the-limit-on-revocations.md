@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A model acting as a tester, on labs and by reading. The model that fixed it found the last row.
+**Found by:** A model acting as a tester, on labs and by reading. The model that fixed it found the last two rows.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -13,6 +13,7 @@
 | A second operator whose host knew a later generation was refused too | The first one's range did not cover it | Two revocations by name agree, until the first has been made |
 | With the rule off, a machine without a replica answered `second_operator_required` | It could not know the rule | It asks the ledger |
 | The audit log could say "has confirmed" of a revocation that was then refused | The note came before the last check | It is made with the change |
+| Any number of running machines could be revoked at a node that saw them as down, if each had once replaced another | They passed for the machines that were replaced | One counts while it shows that certificate |
 | A revocation that left a majority, but no wide quorum, needed no `--force` | The check was older than wide quorums | It demands both |
 
 ## Tests
@@ -23,6 +24,7 @@ These failed without the fix. All but the last run real processes. No test cover
 - `neither_a_confirmation_nor_a_dead_nodes_revocation_keeps_an_operator_from_revoking_a_key`
 - `two_operators_agree_on_a_revocation_by_name_although_their_hosts_know_other_generations`
 - `a_machine_without_a_replica_demands_a_second_operator_only_under_the_rule`
+- `one_operator_cannot_revoke_replacements_that_only_seem_to_be_down`
 - `a_majority_that_is_no_wide_quorum_does_not_make_a_revocation_safe`
 
 ## Cost

@@ -32,4 +32,9 @@ An eviction counts announced nodes as down, and checks that under the policy's l
 
 A false witness can now make its own revocation need two operators, by giving a site the grant. Decision 593 had avoided that. But nodes cannot tell that grant from one that a thief of an operator's key has brought about.
 
+On 60 labs, one key sent 10 rounds of up to four random acts at once, to random nodes. Each lab served afterwards.
+
+Two nuisances remain. Machines that are added and never run count towards the majority that `certs revoke` waits for, so it exits with 1 until they are removed. With 56 of them, the revoked key was refused all the same, and the ledger served after a power loss.
+And a node's certificate can be revoked before it is installed, which the end of that rotation reports.
+
 Limits were left alone. One key can still slow every member to a crawl, as one with `treasury` can suspend them, until another operator undoes it. Any floor would also protect a member that floods the nodes.

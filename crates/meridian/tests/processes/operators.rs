@@ -555,6 +555,10 @@ impl House {
     fn under_the_rule() -> Self {
         let house = Self::start();
         house.yes("approvals on");
+        for node in house.0.cluster().data_nodes() {
+            let list = || house.https("bob", &node.name, "GET /v1/proposals", Value::Null).1;
+            until(|| list()["two_person"] == true);
+        }
         house
     }
 
@@ -601,6 +605,26 @@ fn one_operator_cannot_revoke_the_new_certificates_of_a_rotation_one_by_one() {
         house.https("alice", "a3", "POST /v1/policy", revoke).0 == 200
     });
     assert!(revoked.count() <= 1, "the ledger stops once its links are reset");
+}
+
+/// A node that has just been revoked sees all the others as down too, and its policy spreads once it is back.
+#[test]
+fn one_operator_cannot_revoke_replacements_that_only_seem_to_be_down() {
+    let house = House::under_the_rule();
+    for step in ["replace b2", "up", "replace b3", "up"] {
+        house.0.succeed(&format!("lab {step} --dir ."));
+    }
+    let nodes_up = || {
+        let status = house.https("alice", "a1", "GET /v1/status", Value::Null).1;
+        status["nodes"].as_array().unwrap().iter().filter(|it| it["up"] == true).count()
+    };
+    until(|| nodes_up() == 7);
+    for node in ["b2", "b3"] {
+        house.0.succeed(&format!("lab pause {node} --dir ."));
+    }
+    until(|| nodes_up() == 5);
+    let revoke = json!({ "revoke": (["b2", "b3"].map(|it| house.key_of(it))), "force": true });
+    assert_eq!(house.https("alice", "a1", "POST /v1/policy", revoke).0, 409);
 }
 
 #[test]

@@ -77,6 +77,13 @@ impl PeerDirectory {
     }
 
     pub fn follow(&self, topology: Arc<Topology>) {
+        if let Some(old) = self.topology() {
+            let stays =
+                |&node: &NodeId| old.machine(node).is_some_and(|it| topology.has(node, it.since));
+            old.nodes()
+                .filter(|it| !stays(it))
+                .for_each(|it| self.note_presented(old.name(it), None));
+        }
         *self.topology.write().unwrap_or_else(PoisonError::into_inner) = Some(topology);
     }
 

@@ -167,11 +167,13 @@ fn of_nodes(
     let is_hit = |key: Serial| serials.iter().any(|it| it.covers(key)) && !policy.is_revoked(key);
     let is_out = |key: Serial| announced.iter().any(|it| it.covers(key)) || policy.is_revoked(key);
     let is_made = serials.iter().all(|&it| policy.is_revoked(it));
-    // A machine that has been replaced serves nobody. It is not enough that a node is down, since it may
-    // only seem so to this one.
     let mut hit = status.nodes.iter().filter(|it| {
+        // A machine that has been replaced serves nobody. It is not enough that a node is down, since it may
+        // only seem so to this one, as every node does to one that has just been revoked.
+        let is_shown = presented.get(&it.name).is_some_and(|&key| is_hit(key));
+        let is_replaced = it.machine.since != 0 && !it.up && !is_shown;
         let is_unseen = keys(&it.name).next().is_none() && named.contains(&it.name) && !is_made;
-        (it.up || it.machine.since == 0) && (is_unseen || keys(&it.name).any(is_hit))
+        !is_replaced && (is_unseen || keys(&it.name).any(is_hit))
     });
     let Some(node) = hit.next() else { return Some(Vec::new()) };
     // Amid a rotation, a node that loses only its new certificate seems well until its links are reset.
