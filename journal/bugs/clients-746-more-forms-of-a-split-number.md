@@ -23,7 +23,7 @@ The third row has the very bytes that a spreadsheet saves for 234 to account 1, 
 People write commas in sums, and hardly ever in account numbers, so that would stop many sound files for one such row. A file with semicolons or quotes has only one reading.
 
 ## Tests
-The rows are in `clients/rust/tests/client/csv.rs`, where the first two kinds failed without the fix. `a_row_with_a_comma_in_its_account_and_a_cell_too_few_is_refused` is expected to fail.
+The rows are in `clients/rust/tests/client/csv.rs`. The command took the first two kinds before the fix. `a_row_with_a_comma_in_its_account_and_a_cell_too_few_is_refused` is expected to fail.
 
 ## Cost
 An amount of up to three digits needs quotes if it directly follows a reference or an ignored cell of up to three digits.

@@ -1,6 +1,6 @@
 # promises-15: A verification that spans a migration calls a sound cluster unsound
 
-**Status:** Fixed, if the cause is as inferred. No answer to a member was wrong.
+**Status:** Fixed. No answer to a member was wrong.
 
 **Found by:** The black-box check's `upgrade`, with seed 93004 on `be87fd9d`, which a model wrote and ran.
 
@@ -24,6 +24,7 @@ It now goes on saying so. Only a node that still awaits a replica is asked other
 ## Test
 `a_node_that_has_restarted_gives_no_evidence_for_an_earlier_verification`. It fails without the fix.
 `no_evidence_is_taken_from_a_process_that_started_after_the_verification` covers the command.
+They show that evidence from two releases cannot be mixed. The first run's verdict was never reproduced, so they cannot show that it had no other cause.
 
 ## Cost
 A node that restarts during a verification always makes it incomplete. A long verification has an audit entry for each hour.
