@@ -112,7 +112,7 @@ impl Gate {
     /// Call it once the run's declines are durable. If this line is lost, a command only asks needlessly.
     pub fn note_run(&self) {
         if let (Some(path), 0) = (self.runs_file.clone(), self.unanswered) {
-            Notes { path, file: None }.append(&format!("{} {}", self.ledger, self.digest()));
+            Notes { path, file: None }.append(&format!("{} {}\n", self.ledger, self.digest()));
         }
     }
 
