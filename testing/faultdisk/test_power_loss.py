@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from disk import FREEZE, IGNORE, Disk
-from faultlab import ALL, DATA_NODES, SITE_A, SITE_B, Books, BrokenPromise, wait_until
+from faultlab import ALL, DATA_NODES, SITE_A, SITE_B, Books, BrokenPromise, Lab, wait_until
 
 # The calls just before which the power is cut.
 POINTS = [
@@ -91,6 +91,18 @@ def test_a_power_loss_just_after_a_restore_costs_none_of_its_files(lab):
     disk.lose_power(random.Random(1), keep=0)
     kept = files()
     assert [str(it) for it in restored if kept.get(it) != restored[it]] == []
+
+
+def test_a_power_loss_just_after_the_first_pack_costs_no_bundle(lab: Lab) -> None:
+    host = lab.dir / "admin-host"
+    (host / "data").mkdir(parents=True)
+    disk, env = Disk(host), lab.env | {"FAULTDISK_FOLDER": host}
+    machines = ["--site-a", "h1,h2,h3", "--site-b", "h4,h5,h6", "--witness", "h7"]
+    subprocess.run([lab.program, "init", "--dir", disk.data, *machines], check=True)
+    subprocess.run([lab.program, "pack", "--cluster", disk.data / "cluster.json"], env=env, check=True)
+
+    disk.lose_power(random.Random(1), keep=0)
+    assert len(list(disk.data.glob("bundles/*.tar"))) == len(ALL)
 
 
 def test_a_certificate_that_was_issued_just_before_a_power_loss_can_be_found_to_revoke_it(lab):

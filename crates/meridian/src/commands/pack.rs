@@ -46,7 +46,9 @@ pub fn run(Args { names, cluster }: Args) -> Result<Report> {
     );
 
     let (directory, progress) = (cluster.directory().join("bundles"), Progress::start());
+    // A bundle becomes the only copy of its files, so its directory must outlive a power loss too.
     fs::create_dir_all(&directory)
+        .and_then(|()| File::open(cluster.directory())?.sync_all())
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let (mut bundles, mut text) = (BTreeMap::new(), String::new());
     for node in nodes {
