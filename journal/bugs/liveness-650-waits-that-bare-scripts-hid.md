@@ -13,6 +13,8 @@
 | A reverted leader leaves two uncommitted branches on three replicas each. With every fault healed, the status asks an operator to choose | `two_uncommitted_branches_of_a_reverted_leader_need_no_operator` |
 | A cut leaves a learner of the witness's side on the other side | `cut_leaves_a_learner_of_the_witnesss_side_on_the_other` |
 
+Seeds 6 and 12 of `reverted_machine_is_on_both_sides_of_any_cut`, and of its variant with an excused learner, also end in two branches with `--production-roles`. The tests run only seeds 0 to 5.
+
 ## Why they must stay
 In each row, the second set must be able to commit, and shares one machine with those that wait. Let it settle a transfer, and revert that machine with its memory. Those that wait then see just what they see in the harmless case.
 

@@ -31,7 +31,16 @@ A correction now also lifts the limit of one drop of the readings a second, beca
 A time is still at most 200 ms ahead of the median. After a leap, an epoch may wait for the next reports.
 
 ## If the wall clock goes back too
-Nothing on the machine then shows that time has passed, and it stamps entries by its wrong clock until its peers' reports arrive.
+Nothing on the machine then shows that time has passed, and it stamps entries by its wrong clock until its peers' reports arrive. That is open, and its script fails 15 of 30 seeds. We built these:
+
+| Attempt | That script fails | Why it is not in use |
+|---|---|---|
+| [Followers drop an append](../experiments/early-time/followers-refuse.patch) whose header names a heartbeat of theirs that is over 100 ms old (`REFUSE=1`) | 15 | The leader sends the same entry again |
+| The same, and a process begins again after losing 100 ms (`AGAIN=1` too) | 0 | A follower cannot tell a revert from a queue. Three scripts with a slow link or machine then fail in each of three seeds, and in a fourth a slow site did not vote again |
+| [The leader logs a command only after a round trip](../experiments/early-time/leader-probes.patch) that shows a peer's clock in step, and waits 200 ms if one is not | 0 | See below |
+
+**The last one works, and is left to finish.** Earlier nodes do not answer its probe, so it needs a new protocol or new rules. Every call would wait for one more round trip within the site, with up to ten more packets, which we did not measure.
+A jump of one peer's clocks would pause the ledger. Eight scripts about forks no longer reach their situation. Too little time was left to test such a change to every commit.
 
 ## Tests
 `reverted_leader_gives_no_early_settlement_time` and `leader_that_is_reverted_by_any_short_time_gives_no_early_one` each fail in 3 seeds of 6 without the fix.

@@ -11,7 +11,7 @@ A commit on one machine of a site, without the witness, is just what a reverted 
 
 ## Fix
 They are not while two replicas of one site are sidelined. A light load then costs up to twice as many epochs, which is no more than a heavy one has.
-An interval of 0.5 ms whenever an epoch takes over 10 ms passed too. We rejected it, because it would give every slow cluster eight times the epochs.
+[An interval of 0.5 ms](../experiments/pacing/shortest-when-slow.patch) whenever an epoch takes over 10 ms passed too. We rejected it, because it would give every slow cluster eight times the epochs.
 
 ## Tests
 That script had been allowed one slow tenth of a second in ten, and again allows none. It then failed 4 of 36 runs without the fix, and passes 60 of 60 with it.

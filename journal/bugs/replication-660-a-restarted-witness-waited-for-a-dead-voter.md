@@ -25,5 +25,7 @@ The poll's other waits, for lost disks and after a full stop, still apply. The s
 If one of them is reverted with its memory, a witness with its own disk still has its position. With a bad disk too, it is the open case of [replication-531](replication-531-what-a-copy-can-still-do.md).
 
 ## Tests
-`witness_restarts_while_a_site_has_one_machine_left` tries the deaths in several orders, and an empty disk. `witness_that_has_polled_a_majority_meets_a_leader_with_its_forgotten_acknowledgement` has the absent machines only cut off.
+`witness_restarts_while_a_site_has_one_machine_left` tries the deaths in several orders, and an empty disk. It fails in every seed without the fix. `witness_that_has_polled_a_majority_meets_a_leader_with_its_forgotten_acknowledgement` has the absent machines only cut off.
 The tester's case now serves on a lab after 0.4 s.
+
+If a change of voters was under way when the witness stopped, it still polls them all.
