@@ -27,5 +27,11 @@ None was timed. The first two were not built.
 At first only a node whose own clock was wrong took the witness's objection. In a restart of one node at a time, the last right node then logged the others' time.
 And each restart of the witness forgave a little drift, which added up.
 
+A model acting as a tester then found two more faults on real processes.
+- A node that was suspended while the witness died read the last answer as an objection, and stopped every hold. Only an objection that two answers have raised now outlasts the witness.
+  The test is `one_machine_that_was_suspended_while_the_witness_died_delays_nothing`.
+- A site that was suspended within a second of the other's loss took that site's last readings for fresh, and carried the wrong time on. Only a reading that is newer than the witness's answer now sets that time.
+  The test is `a_dead_sites_last_readings_do_not_hide_that_the_other_was_suspended`.
+
 ## What remains
 An earlier release's witness never objects. One that does not answer within the 500 ms cannot.

@@ -88,6 +88,7 @@ impl Estimate {
         mut clocks: Vec<Heard>,
         witness: Option<Heard>,
         carried: Option<Heard>,
+        serves_alone: bool,
         ledger_time: Timestamp,
     ) -> Option<Self> {
         let is_prompt = |it: &&Heard| it.is_prompt();
@@ -108,7 +109,8 @@ impl Estimate {
         let outvotes_one_clock =
             has_confirmed_clock && witness.is_some_and(|it| it.agrees_with(median));
         let mut estimate = Self { earliest: median, latest: median, is_confirmed };
-        let is_alone = !clocks.iter().any(|it| !it.is_in_own_site && it.confirms(median));
+        let is_alone =
+            serves_alone || !clocks.iter().any(|it| !it.is_in_own_site && it.confirms(median));
         if let Some(witness) = witness {
             let is_behind = estimate.is_behind(ledger_time) && witness.may_reach(ledger_time);
             if let Some(carried) = carried.filter(|_| is_alone && !is_behind) {

@@ -78,6 +78,8 @@ pub(crate) struct Clocks {
     /// If the witness's [`Agreement`] held at its last answer, how far its clock was ahead of this node's steady
     /// one, and the round trip.
     agreed: Option<(i64, Time)>,
+    /// How many of its answers in a row have objected to the data nodes' time. One alone may have waited in a socket.
+    objections: u32,
     /// Until when the witness's first answer is awaited.
     first_answer_due: Option<Time>,
     /// See [`ClockReport::is_confirmed`].
@@ -292,11 +294,11 @@ impl Clocks {
     /// Notes whether this node's clock is confirmed. Returns the question for the witness, if one is due.
     pub fn review(&mut self, now: Time) -> Option<ClockReport> {
         self.confirm_own(now);
-        let estimate =
-            Estimate::of(self.heard(Reading::believed, now), None, None, self.ledger_time);
+        let estimate = self.data_nodes_estimate(now);
         // An objection does not expire, or a short absence of the witness would let the wrong time into the log.
         if self.witness.is_none()
-            && estimate.is_some_and(|it| self.objection_to(it.earliest, now).is_none())
+            && (self.objections < 2
+                || estimate.is_some_and(|it| self.objection_to(it.earliest, now).is_none()))
         {
             self.agreed = None;
         }
@@ -305,6 +307,7 @@ impl Clocks {
         let is_needed = estimate.is_some_and(|it| {
             !it.is_confirmed && (!self.needs_other_site || self.hears_each_site())
                 || self.awaits_witness
+                || self.objections == 1
                 || it.is_disputed()
                 || it.is_behind(self.ledger_time)
         });
@@ -313,6 +316,10 @@ impl Clocks {
             self.ask_witness_at = now + ASK_WITNESS_EVERY;
             self.question(now)
         })?
+    }
+
+    fn data_nodes_estimate(&self, now: Time) -> Option<Estimate> {
+        Estimate::of(self.heard(Reading::believed, now), None, None, false, self.ledger_time)
     }
 
     fn confirm_own(&mut self, now: Time) {
@@ -336,7 +343,12 @@ impl Clocks {
                 false
             }
             Some(Heard { time, .. }) => {
-                if self.witness.is_some() {
+                // A reading from before the witness's answer may be from before a suspension too.
+                let mut elsewhere = self.readings.iter().filter(|it| !self.own_site.has(*it.0));
+                if self
+                    .witness
+                    .is_some_and(|(answer, _)| elsewhere.any(|it| it.1.heard_at > answer.heard_at))
+                {
                     self.carried.set(time, now);
                 }
                 true
@@ -451,6 +463,9 @@ impl Clocks {
             self.agreed = self.own.filter(|_| answer.lacks_time).map(|(_, own)| {
                 (answer.wall_clock.0.wrapping_sub(own.advanced_to(now).steady_clock.0) as i64, time)
             });
+            let objection =
+                self.data_nodes_estimate(now).and_then(|it| self.objection_to(it.earliest, now));
+            self.objections = objection.map_or(0, |_| self.objections.saturating_add(1));
             self.confirm_own(now);
         }
     }
@@ -666,7 +681,13 @@ impl Clocks {
     /// Also returns what it would be disputed for.
     fn estimate(&self, now: Time) -> Option<(Estimate, Cause)> {
         let by = |clock: fn(&Reading) -> Timestamp, carried| {
-            Estimate::of(self.heard(clock, now), self.hear_witness(now), carried, self.ledger_time)
+            Estimate::of(
+                self.heard(clock, now),
+                self.hear_witness(now),
+                carried,
+                !self.needs_other_site,
+                self.ledger_time,
+            )
         };
         let mut believed = by(Reading::believed, self.carried.hear(now))?;
         if let Some(witness) = self.objection_to(believed.earliest, now) {

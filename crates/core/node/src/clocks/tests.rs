@@ -178,7 +178,11 @@ impl Cluster {
 
     /// Runs for long enough that a stopped node's clock is forgotten.
     fn run(&mut self) {
-        for _ in 0..30 {
+        self.run_for(30);
+    }
+
+    fn run_for(&mut self, steps: usize) {
+        for _ in 0..steps {
             self.now += STEP;
             let (now, right, mut reports) = (self.now, self.true_time(), Vec::new());
             for (me, clocks) in
@@ -792,6 +796,28 @@ fn a_lone_site_whose_counters_have_jumped_has_no_time_until_it_has_asked_the_wit
     cluster.drift(1, DAY, true);
     cluster.witness_lead_ms = Some(0);
     cluster.expect(0, Some(Cause::SitesDisagree));
+}
+
+#[test]
+fn a_dead_sites_last_readings_do_not_hide_that_the_other_was_suspended() {
+    let mut cluster = Cluster::left_alone();
+    (cluster.leads_ms, cluster.gained_ms) = ([-3_000; 6], -3_000);
+    for clocks in cluster.nodes.iter_mut().flatten() {
+        clocks.ask_witness_at = Time::ZERO;
+    }
+    for _ in 0..40 {
+        cluster.run_for(1);
+        assert!(cluster.nodes.iter().flatten().all(|it| it.doubt(cluster.now).is_some()));
+    }
+}
+
+#[test]
+fn one_machine_that_was_suspended_while_the_witness_died_delays_nothing() {
+    let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::start([0; 6]) };
+    let behind = Timestamp(cluster.true_time().0 - 3_000);
+    cluster.nodes[0].as_mut().unwrap().note(LEADER, behind, cluster.now);
+    cluster.leads_ms[0] = -3_000;
+    cluster.expect(0, None);
 }
 
 mod known_issues {
