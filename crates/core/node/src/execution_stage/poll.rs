@@ -134,7 +134,7 @@ impl ExecutionStage {
             .values()
             .filter_map(due)
             .min()
-            .filter(|_| self.clocks.give_a_time(self.outbox.now))
+            .filter(|_| self.clocks.entry_time(self.outbox.now).is_some())
     }
 
     /// Has the leaders on this node log the latest epoch, or start the next one if that is due.
