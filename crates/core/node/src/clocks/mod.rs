@@ -307,6 +307,7 @@ impl Clocks {
         let is_needed = estimate.is_some_and(|it| {
             !it.is_confirmed && (!self.needs_other_site || self.hears_each_site())
                 || self.awaits_witness
+                || self.has_unchecked_jump()
                 || self.objections == 1
                 || it.is_disputed()
                 || it.is_behind(self.ledger_time)
@@ -396,17 +397,30 @@ impl Clocks {
             && !estimate.is_disputed()
             && !self.readings.values().any(|it| it.is_confirmed)
             && !self.hear_witness(now).is_some_and(|it| it.is_prompt());
-        let is_unfounded = !estimate.is_confirmed
-            && self.witness.is_none()
-            && self.all().all(|(node, ..)| self.own_site.has(node));
-        hides_dispute
-            || !self.needs_other_site && (is_unfounded || self.answered_until < self.jumped_at)
+        let is_unfounded =
+            !estimate.is_confirmed && self.witness.is_none() && self.other_site().next().is_none();
+        hides_dispute || !self.needs_other_site && is_unfounded
+    }
+
+    /// Whether this site serves alone, and no other location has been heard since the monotonic clock may have jumped.
+    /// That is no reason to hand over the lead, which would need the witness.
+    fn has_unchecked_jump(&self) -> bool {
+        let is_later = |(_, it, slack): (_, Reading, Option<Time>)| {
+            it.heard_at >= self.jumped_at + slack.unwrap_or_default()
+        };
+        !self.needs_other_site
+            && self.answered_until < self.jumped_at
+            && !self.other_site().any(is_later)
+    }
+
+    fn other_site(&self) -> impl Iterator<Item = (NodeId, Reading, Option<Time>)> {
+        self.all().filter(|it| !self.own_site.has(it.0))
     }
 
     /// A step that arrived after this must wait for the witness's next answer. A lone site's machines may have
     /// been suspended with both their clocks, and nothing else would show that its deadline has passed.
     pub fn checked_until(&self) -> Time {
-        if self.needs_other_site || self.witness.is_none() {
+        if self.needs_other_site || self.witness.is_none() && self.other_site().next().is_some() {
             Time::MAX
         } else {
             self.answered_until
@@ -566,6 +580,7 @@ impl Clocks {
             && self.readings.values().any(|it| now <= it.heard_at + JUMP_MIN)
             && self.readings.values().all(|it| it.heard_at >= self.jumped_at)
             && !self.awaits_correction(now)
+            && !self.has_unchecked_jump()
     }
 
     /// The time for an entry that this node logs now.

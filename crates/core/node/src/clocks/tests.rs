@@ -820,6 +820,28 @@ fn one_machine_that_was_suspended_while_the_witness_died_delays_nothing() {
     cluster.expect(0, None);
 }
 
+#[test]
+fn a_pause_while_the_witness_is_down_costs_no_leadership_and_a_slow_other_site_gives_a_time() {
+    let (link, witness_lead_ms) = (Time::from_millis(300), None);
+    let mut cluster =
+        Cluster { link, witness_lead_ms, serves_alone: true, ..Cluster::start([0; 6]) };
+    cluster.now += Time::from_millis(250);
+    cluster.expect(0, None);
+    cluster.nodes[..3].fill_with(|| None);
+    cluster.run();
+    for clocks in cluster.nodes.iter_mut().flatten() {
+        clocks.note_role(true, cluster.now);
+        assert!(!clocks.has_lacked_time(cluster.now + REPORT_LACK_AFTER));
+    }
+}
+
+#[test]
+fn a_lone_site_checks_each_step_with_the_witness_however_long_that_has_been_silent() {
+    let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::left_alone() };
+    cluster.run();
+    assert!(cluster.nodes.iter().flatten().all(|it| it.checked_until() < cluster.now));
+}
+
 mod known_issues {
     use super::*;
 

@@ -1,6 +1,6 @@
 //! Holds back a lone site's steps that depend on the time, until the witness has been asked for its clock.
 //!
-//! To the rest of the node that is a delay in the network. It ends once the witness has been silent for a second.
+//! To the rest of the node that is a delay in the network.
 
 use std::collections::VecDeque;
 
@@ -28,6 +28,11 @@ impl UncheckedSteps {
         }
         self.batches.push_back((now, batch));
         None
+    }
+
+    /// Forgets the batches that arrived before this time, whose calls have ended.
+    pub fn expire(&mut self, before: Time) {
+        while self.batches.pop_front_if(|(at, _)| *at < before).is_some() {}
     }
 
     pub fn release(&mut self, clocks: &Clocks) -> Option<Batch> {

@@ -104,6 +104,8 @@ impl ExecutionStage {
     }
 
     fn check_steps(&mut self) {
+        self.unchecked_steps
+            .expire(self.outbox.now.saturating_sub(self.config.tuning.call_deadline));
         while let Some(batch) = self.unchecked_steps.release(&self.clocks) {
             self.receive_commands(batch);
         }
