@@ -15,6 +15,8 @@ The library reports `EACCES` as a general error, which from a store that answers
 Each new directory and object gets the folder's access. An owner or a group that cannot be set goes into a POSIX access list. On a mount without those, it gets its rights as one of the others,
 but may write only if the folder admits no others. A denied read is a refusal.
 
+At first that list replaced one that was inherited, which shut out its users. An inherited list now stays: `the_users_in_a_folders_default_access_list_keep_their_access`.
+
 A folder that everyone may enter, on a mount without such lists, must still be restored to by root or its owner, unless the nodes are in its group. The only mode that would let them write lets anyone delete.
 
 ## Tests

@@ -17,6 +17,7 @@ use crate::progress::Progress;
 use crate::proposing::{ProposeArgs, propose};
 use crate::report::{Report, remark_on_ignored_columns};
 use crate::runtime::block_on;
+use crate::unpaid::ReconciledArgs;
 
 const EXAMPLE: &str = "\
 Example:
@@ -92,6 +93,8 @@ enum Action {
         target: Target,
         #[command(flatten)]
         propose: ProposeArgs,
+        #[command(flatten)]
+        word: ReconciledArgs,
     },
     /// Take available funds out of an account, to the issuer. Without a terminal, this needs --id
     #[command(after_help = example("withdraw 12 --amount 5000"))]
@@ -103,6 +106,8 @@ enum Action {
         target: Target,
         #[command(flatten)]
         propose: ProposeArgs,
+        #[command(flatten)]
+        word: ReconciledArgs,
     },
     /// Change an account's overdraft limit. This is refused if the account is overdrawn by more
     /// than the new limit
@@ -213,11 +218,11 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
             let client = client.treasury_client()?;
             open(&client, client::import(&client, [opening], |_| {}))
         }
-        Action::Fund { amount, target, propose } => {
-            target.operation.submit_or_propose(Change::Fund(target.account, amount), propose)
+        Action::Fund { amount, target, propose, word } => {
+            target.operation.move_money(Change::Fund(target.account, amount), propose, &word)
         }
-        Action::Withdraw { amount, target, propose } => {
-            target.operation.submit_or_propose(Change::Withdraw(target.account, amount), propose)
+        Action::Withdraw { amount, target, propose, word } => {
+            target.operation.move_money(Change::Withdraw(target.account, amount), propose, &word)
         }
         Action::SetLimit { limit, target, propose } => {
             target.operation.submit_or_propose(Change::SetLimit(target.account, limit), propose)

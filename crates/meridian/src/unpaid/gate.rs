@@ -33,6 +33,8 @@ pub struct Gate {
     ledger: Uuid,
     /// The ledger whose answers may be lost, until the user has given their word.
     lost: Option<Uuid>,
+    /// The ledgers that this one descends from. A word for one that came after the loss still holds.
+    ancestors: Vec<Uuid>,
     /// The note that records this caller's word. One user may act for several members.
     word: String,
     runs_file: Option<PathBuf>,
@@ -48,6 +50,7 @@ impl Gate {
         Ok(Self {
             ledger: cluster.id,
             lost: cluster.lost_ledger(),
+            ancestors: cluster.recoveries.keys().copied().collect(),
             word: format!("is reconciled by {holder}."),
             runs_file: state.map(|it| it.join(RUNS_FILE)),
             run: Sha256::new(),
@@ -57,7 +60,8 @@ impl Gate {
 
     /// Takes a line of the notes, which may be the user's word.
     pub fn read(&mut self, ledger: Uuid, note: &str) {
-        if ledger == self.ledger && note == self.word {
+        let is_since_loss = Some(ledger) > self.lost && self.ancestors.contains(&ledger);
+        if (ledger == self.ledger || is_since_loss) && note == self.word {
             self.lost = None;
         }
     }

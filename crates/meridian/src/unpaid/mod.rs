@@ -23,7 +23,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use client::{BalanceAnswer, CallError, Client, PaymentAnswer, ReadError, call_each};
 use ledger::{Outcome, PaymentStep, StepAction, StepOutcome, Transfer, TransferId};
-use service::{PaymentHistory, PaymentReply, Reply};
+use service::{Call, PaymentHistory, PaymentReply, Reply};
+use sha2::{Digest, Sha256};
 use uuid::Uuid;
 use wire::text;
 
@@ -86,10 +87,14 @@ impl Unpaid {
             }
         }
         if let Some(note) = gate.hear(word)? {
+            let mut is_kept = false;
             for Notes { path, .. } in &copies {
                 let mut copy = Notes { path: path.clone(), file: None };
-                // If this is lost, the command only asks again.
                 copy.append(&format!("{} {note}\n", cluster.id));
+                is_kept |= matches!(copy.file, Some(Ok(_)));
+            }
+            if !is_kept {
+                remark(format!("Cannot write to {FILE}, so give --reconciled on every run."));
             }
         }
         Ok(Self { ledger: cluster.id, earlier, copies, gate })
@@ -138,7 +143,11 @@ impl Unpaid {
     }
 
     fn is_from_earlier_ledger(&self, step: &PaymentStep) -> bool {
-        let lines = || [as_declined(step), as_conflict(step)].into_iter().chain(as_unheld(step));
+        let lines = || {
+            [as_declined(step), as_conflict(step), with_all_terms(step)]
+                .into_iter()
+                .chain(as_unheld(step))
+        };
         !self.earlier.is_empty() && lines().any(|it| self.earlier.contains(&it))
     }
 
@@ -206,6 +215,40 @@ impl Unpaid {
             && twin.state().amount == step.payment.first_leg().amount;
         if matches!(twin.terms.action, StepAction::Hold(..)) && !is_paid {
             as_unheld(step).iter().for_each(|it| self.write(it));
+        }
+    }
+
+    /// Notes a conflict that has a twin, and is reported as unpaid all the same. The twin must not match the note.
+    pub fn note_beside_twin(&mut self, step: &PaymentStep, twin: &PaymentHistory) {
+        self.note_twin(step, twin);
+        self.write(&with_all_terms(step));
+    }
+
+    /// Fails if an earlier ledger may have refused this funding or withdrawal, and this one does not know its ID.
+    pub async fn check_funding(
+        &mut self,
+        client: &Client,
+        id: TransferId,
+        is_new: bool,
+    ) -> Result<()> {
+        let name = as_refused_funding(id);
+        self.gate.add_to_run(name.as_bytes());
+        let is_noted = self.earlier.contains(&name);
+        if !is_noted && (is_new || !self.gate.may_be_old(id.0) || self.gate.is_open()) {
+            return Ok(());
+        }
+        match unless_unanswered(client.call(Call::Lookup(id)).await)? {
+            Reply::UnknownTransfer if is_noted => self.refuse(vec![format!("{name} {UNUSED}")]),
+            Reply::UnknownTransfer => self.gate.refuse(&name),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn note_funding(&mut self, id: TransferId, was_refused: bool) {
+        if was_refused {
+            self.write(&as_refused_funding(id));
+        } else {
+            self.gate.count_answer();
         }
     }
 
@@ -352,6 +395,15 @@ fn as_declined(step: &PaymentStep) -> String {
 fn as_conflict(step: &PaymentStep) -> String {
     let Transfer { id, debit, credit, amount, .. } = step.payment.first_leg();
     format!("{} {debit} {credit} {}", text::of_id(id), amount.get())
+}
+
+fn with_all_terms(step: &PaymentStep) -> String {
+    let terms = postcard::to_stdvec(step).expect("a step can be encoded");
+    format!("{} with terms {:.16x}", as_conflict(step), Sha256::digest(terms))
+}
+
+fn as_refused_funding(id: TransferId) -> String {
+    format!("{} as a funding or withdrawal", text::of_id(id))
 }
 
 fn as_unheld(step: &PaymentStep) -> Option<String> {

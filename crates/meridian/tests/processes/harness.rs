@@ -99,7 +99,9 @@ impl TestDir {
             command.args(["--id", &uuid::Uuid::new_v4().to_string()]);
         }
         if self.has_reconciled
-            && ["transfer ", "post ", "return "].iter().any(|it| words.starts_with(it))
+            && ["transfer ", "post ", "return ", "accounts fund ", "accounts withdraw "]
+                .iter()
+                .any(|it| words.starts_with(it))
             && let Some(file) = words.split_whitespace().skip_while(|it| *it != "--cluster").nth(1)
             && let Ok(cluster) = Cluster::load(&self.path().join(file))
             && cluster.lost_ledger().is_some()

@@ -82,8 +82,8 @@ fn a_lost_decline_is_not_paid_from_another_directory() {
     assert_eq!(send_from("before").1["summary"]["declined"]["rows"], 1);
     dir.succeed("lab restore --from backups --dir .");
     dir.succeed(&format!(
-        "accounts fund 12 --amount 99 --id {} --cluster lab.json --timeout 60",
-        id(2)
+        "accounts fund 12 --amount 99 --reconciled {} --cluster lab.json --timeout 60",
+        dir.cluster().id
     ));
     let (status, report) = send_from("after");
     assert!(status == Some(2) && report["message"].to_string().contains(&id(1)), "{report}");
@@ -163,7 +163,7 @@ fn a_lost_decline_that_is_paid_under_other_terms_stops_its_file_but_a_lost_confl
     assert_eq!(pay(2, "--amount 5").1["outcome"], "settled");
 
     // A program without the notes pays the declined ID.
-    run(&format!("accounts fund 12 --amount 5000 --id {}", id(9)));
+    run(&format!("accounts fund 12 --amount 5000 --reconciled {}", dir.cluster().id));
     let body =
         json!({ "id": id(1), "debit": "12", "credit": "34", "amount": "900", "reference": "INV" });
     let answer = https(&dir.cluster(), member(7), "a1", "POST /v1/transfers", &body).unwrap().1;
@@ -250,7 +250,7 @@ fn a_lost_decline_that_was_reported_elsewhere_is_not_paid() {
     fs::remove_file(dir.path().join("unpaid-transfers.txt")).unwrap();
     fs::remove_dir_all(dir.path().join("state")).unwrap();
     dir.succeed("lab restore --from backups --dir .");
-    run(&format!("accounts fund 12 --amount 5000 {id}2"));
+    run(&format!("accounts fund 12 --amount 5000 {id}2 --reconciled {}", dir.cluster().id));
     assert_ne!(run(&transfer)["outcome"], "settled", "the lost decline was paid");
 }
 
@@ -367,6 +367,7 @@ fn a_retry_without_its_reference_does_not_get_a_settled_transfer_called_unpaid()
     dir.succeed(&original);
     assert_eq!(dir.spawn(plain).finish().1["outcome"], "conflict");
     dir.succeed("lab restore --from backups --dir .");
+    dir.refuse(plain, "would be paid now");
     dir.succeed(&original);
 }
 
@@ -384,4 +385,51 @@ fn the_rows_after_a_forbidden_one_count_against_a_rate_limit_only_once() {
         let answer = https(&dir.cluster(), member(7), "a1", "POST /v1/transfers/batch", &batch);
         answer.unwrap().1["results"][9]["outcome"] == "settled"
     });
+}
+
+/// The file is edited to be what a recovery without loss makes of it.
+#[test]
+fn a_word_holds_until_the_next_loss() {
+    let dir = lab_where_account_12_has(900);
+    let pay =
+        "transfer --member 7 --debit 12 --credit 34 --amount 7 --cluster bank.json --timeout 60";
+    let [first, second] = [1, 2].map(uuid::Uuid::from_u128);
+    let word = format!("{second} is reconciled by member 7.\n");
+    fs::write(dir.path().join("unpaid-transfers.txt"), word).unwrap();
+    let mut cluster = config::Cluster { file: dir.path().join("bank.json"), ..dir.cluster() };
+    cluster.recoveries.insert(second, cluster.id);
+    for (lost, status) in [(first, 0), (second, 2)] {
+        cluster.lost_ledger = Some(lost);
+        cluster.save().unwrap();
+        assert_eq!(dir.spawn(pay).finish().0, Some(status));
+    }
+}
+
+const REFUSED_FUNDING: &str = "accounts fund 12 --amount 7 --cluster lab.json --timeout 60 \
+    --id 0c0ffee0-0000-4000-8000-000000000001";
+
+fn lose_a_refused_funding(dir: &TestDir) {
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed("accounts block 12 --cluster lab.json --timeout 60");
+    assert_eq!(dir.spawn(REFUSED_FUNDING).finish().0, Some(1));
+    dir.succeed("lab restore --from backups --dir .");
+}
+
+#[test]
+fn a_funding_whose_refusal_is_lost_is_not_made_and_a_kept_refusal_is_replayed() {
+    let dir = lab_where_account_12_has(0);
+    let kept = REFUSED_FUNDING.replace("fund", "withdraw").replace("0001", "0002");
+    assert_eq!(dir.spawn(&kept).finish().0, Some(1));
+    lose_a_refused_funding(&dir);
+    dir.refuse(REFUSED_FUNDING, "would be paid now");
+    assert_eq!(dir.spawn(&kept).finish().0, Some(1));
+}
+
+#[test]
+fn a_funding_whose_lost_refusal_was_reported_elsewhere_is_not_made() {
+    let dir = lab_where_account_12_has(0);
+    lose_a_refused_funding(&dir);
+    fs::remove_file(dir.path().join("unpaid-transfers.txt")).unwrap();
+    fs::remove_dir_all(dir.path().join("state")).unwrap();
+    assert_ne!(dir.spawn(REFUSED_FUNDING).finish().0, Some(0), "the refused funding was made");
 }

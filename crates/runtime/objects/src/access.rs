@@ -4,11 +4,12 @@
 use std::os::fd::BorrowedFd;
 use std::path::Path;
 
-use rustix::fs::{Gid, Mode, Uid, XattrFlags, fchmod, fchown, fsetxattr, fstat, stat};
+use rustix::fs::{Gid, Mode, Uid, XattrFlags, fchmod, fchown, fgetxattr, fsetxattr, fstat, stat};
 
 /// The bits of the folder's mode that are inherited.
 pub const OF_DIRECTORY: u32 = 0o3777;
 pub const OF_OBJECT: u32 = 0o644;
+const ACL: &str = "system.posix_acl_access";
 const SET_GROUP_ID: u32 = 0o2000;
 
 /// Does what the user and the mount allow. Some mounts have no owners, and only root can give a file away.
@@ -21,8 +22,14 @@ pub fn inherit(new: BorrowedFd, folder: &Path, bits: u32) {
             .or_else(|_| fchmod(new, Mode::from_raw_mode(mode & !SET_GROUP_ID)));
     };
     let has_group = made.st_gid == gid || fchown(new, None, Some(Gid::from_raw(gid))).is_ok();
-    let has_owner =
-        made.st_uid == uid || uid == 0 || fchown(new, Some(Uid::from_raw(uid)), None).is_ok();
+    let has_owner = made.st_uid == uid || fchown(new, Some(Uid::from_raw(uid)), None).is_ok();
+    // The folder's default list has already said who may do what.
+    if fgetxattr(new, ACL, &mut [0_u8; 0]).is_ok() {
+        return;
+    }
+    // Whoever the folder lets in must at least be able to read. The objects are encrypted.
+    let mode = if has_owner { mode } else { mode | 0o055 & bits };
+    let has_owner = has_owner || uid == 0;
     let [owner, group, other] = [6, 3, 0].map(|shift| mode >> shift & 0o7);
     let own_group = if has_group { group } else { other };
     let mode = mode & !0o070 | own_group << 3;
@@ -31,7 +38,7 @@ pub fn inherit(new: BorrowedFd, folder: &Path, bits: u32) {
         return;
     }
     let acl = acl([owner, own_group, other], (uid, owner), (gid, group));
-    if fsetxattr(new, "system.posix_acl_access", &acl, XattrFlags::empty()).is_err() {
+    if fsetxattr(new, ACL, &acl, XattrFlags::empty()).is_err() {
         // They count as others here. Those may write only if the folder itself lets no others in.
         let lacking = if has_owner { group } else { owner };
         let is_closed = folder.st_mode & 0o001 == 0;

@@ -75,3 +75,24 @@ fn an_object_that_may_not_be_read_is_not_called_damaged() {
         assert_says(stores.mend(name), "store a refused");
     });
 }
+
+#[test]
+fn the_users_in_a_folders_default_access_list_keep_their_access() {
+    let (dir, nobody) = (folder_of(0, 0, 0o700), u32::MAX);
+    let entries = [(1, nobody), (2, NODES), (2, OPERATOR), (4, nobody), (16, nobody), (32, nobody)];
+    let entry =
+        |(tag, id): (u8, u32)| [[tag, 0, if tag == 32 { 0 } else { 7 }, 0], id.to_le_bytes()];
+    let list = [&2_u32.to_le_bytes()[..], &entries.map(entry).concat().concat()].concat();
+    for name in ["system.posix_acl_access", "system.posix_acl_default"] {
+        match rustix::fs::setxattr(dir.path(), name, &list, rustix::fs::XattrFlags::empty()) {
+            Err(rustix::io::Errno::NOTSUP) => return,
+            result => result.unwrap(),
+        }
+    }
+    for (number, user) in [(0, OPERATOR), (1, NODES)] {
+        as_user(user, user, dir.path(), |stores| {
+            stores.upload(SERIES.name(number), &segment(0)).unwrap();
+            stores.probe(SERIES.name(0)).unwrap();
+        });
+    }
+}
