@@ -27,7 +27,7 @@ None was timed. The first two were not built.
 At first only a node whose own clock was wrong took the witness's objection. In a restart of one node at a time, the last right node then logged the others' time.
 And each restart of the witness forgave a little drift, which added up.
 
-A model acting as a tester then found four more faults on real processes.
+A model acting as a tester then found five more faults on real processes.
 - A node that was suspended while the witness died read the last answer as an objection, and stopped every hold. Only an objection that two answers have raised now outlasts the witness.
   The test is `one_machine_that_was_suspended_while_the_witness_died_delays_nothing`.
 - A site that was suspended within a second of the other's loss took that site's last readings for fresh, and carried the wrong time on. Only a reading that is newer than the witness's answer now sets that time.
@@ -36,6 +36,9 @@ A model acting as a tester then found four more faults on real processes.
   The test is `a_pause_while_the_witness_is_down_costs_no_leadership_and_a_slow_other_site_gives_a_time`.
 - Steps passed unchecked once the witness had been silent for a second. They now do so only if the other site is heard.
   The test is `a_lone_site_checks_each_step_with_the_witness_however_long_that_has_been_silent`.
+- A leader whose clock was corrected forgot the objection, and logged the other five clocks' time. It now keeps it.
+  The test is `correcting_a_clock_does_not_let_the_others_wrong_time_past_the_witness`.
 
 ## What remains
-An earlier release's witness never objects. One that does not answer within the 500 ms cannot.
+An earlier release's witness never objects. One that does not answer within the 500 ms cannot, nor can one that is over 100 ms away. Beside that one, a lone site carries no time either.
+A witness whose two clocks are both wrong can make holds wait ([ledger-704](../bugs/ledger-704-a-suspended-witness-stops-holds.md)).

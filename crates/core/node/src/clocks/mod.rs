@@ -221,7 +221,12 @@ impl Clocks {
             self.steady.iter_mut().for_each(|steady| steady.set(time));
             (self.corrected_at, self.forgot_at) = (now, None);
             self.carried.forget();
-            (self.agreed, self.is_contradicted) = (None, false);
+            self.is_contradicted = false;
+            // An objection still holds against the clocks that have yet to be corrected.
+            let step_ms = time.0.wrapping_sub(reading.steady_clock.0) as i64;
+            let objection = self.agreed.filter(|_| self.objections > 0);
+            self.agreed =
+                objection.map(|(lead_ms, round_trip)| (lead_ms.wrapping_sub(step_ms), round_trip));
             (reading.steady_clock, reading.is_confirmed, self.is_confirmed) = (time, false, false);
         }
         self.own = Some((me, reading));

@@ -842,8 +842,30 @@ fn a_lone_site_checks_each_step_with_the_witness_however_long_that_has_been_sile
     assert!(cluster.nodes.iter().flatten().all(|it| it.checked_until() < cluster.now));
 }
 
+#[test]
+fn correcting_a_clock_does_not_let_the_others_wrong_time_past_the_witness() {
+    let mut cluster = Cluster::start([0; 6]);
+    (cluster.leads_ms, cluster.nodes) = ([DAY; 6], [(); 6].map(|()| Some(Clocks::new(2))));
+    cluster.run();
+    for step in 0..6 * 20 {
+        cluster.leads_ms[step / 20] = 0;
+        cluster.run_for(1);
+        let bound = Some(later(cluster.true_time(), LEAD_MAX_MS));
+        assert!(cluster.nodes.iter().flatten().all(|it| it.entry_time(cluster.now) <= bound));
+    }
+    cluster.expect(0, None);
+}
+
 mod known_issues {
     use super::*;
+
+    /// The nodes see the same if their own counters have jumped ahead, and must then wait.
+    #[test]
+    #[should_panic(expected = "the time is off by")]
+    fn a_witness_that_was_suspended_with_both_its_clocks_delays_no_lone_site() {
+        let (witness_lead_ms, witness_gained_ms) = (Some(-3_000), -3_000);
+        Cluster { witness_lead_ms, witness_gained_ms, ..Cluster::left_alone() }.expect(0, None);
+    }
 
     /// The nodes see the same if their clocks are right, and the delay is longer in the other direction.
     #[test]
