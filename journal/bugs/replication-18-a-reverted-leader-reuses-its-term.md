@@ -1,6 +1,6 @@
 # replication-18: A leader that is reverted with its memory logs other entries under the same term and index
 
-**Status:** Fixed for one copied machine, by [wide quorums](../decisions/530-wide-quorums.md), which has the tests and the cost. [What is left](replication-531-what-a-copy-can-still-do.md) takes two machines, or concerns only a time.
+**Status:** Fixed from rules 6 for one copied machine, by [wide quorums](../decisions/530-wide-quorums.md), which has the tests and the cost. [What is left](replication-531-what-a-copy-can-still-do.md) takes two machines, or concerns only a time.
 The arguments below that nothing more can be done assumed that any three voters must serve.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.

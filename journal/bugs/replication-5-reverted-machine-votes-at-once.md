@@ -1,6 +1,6 @@
 # replication-5: A virtual machine that was reverted with its memory voted at once, on its old disk
 
-**Status:** Fixed for one copied machine, by [wide quorums](../decisions/530-wide-quorums.md), which has the tests and the cost. [What is left](replication-531-what-a-copy-can-still-do.md) takes two machines, or concerns only a time.
+**Status:** Fixed from rules 6 for one copied machine, by [wide quorums](../decisions/530-wide-quorums.md), which has the tests and the cost. [What is left](replication-531-what-a-copy-can-still-do.md) takes two machines, or concerns only a time.
 The arguments below that nothing more can be done assumed that any three voters must serve.
 
 **Found by:** The reviewing models of `eb8aab4`.

@@ -19,7 +19,7 @@ A sidelined learner that kept up was not excused, so its site's takeover waited 
 It is now excused while both its neighbours are up and not sidelined, and the witness is up. That changes only when an excuse is logged, so the quorums intersect as before.
 The tester's case now pauses for 0.1 s on a lab. `site_with_a_slow_learner_takes_over_within_200_ms` fails in every seed without the fix.
 
-**Cost.** If the witness and one of those neighbours die at the same moment, the ledger waits, as it does with a dead learner. `slow_learner_stands_in_for_a_voter_without_the_witness` has them 200 ms apart.
+**Cost.** If the witness and one of those neighbours die at the same moment, the ledger waits, as it does with a dead learner. `slow_learner_stands_in_for_a_voter_without_the_witness` has them 200 ms apart, and `witness_and_a_voter_die_at_once_beside_a_slow_learner` is expected to fail.
 
 ## Before rules 6
 A site that lacked a machine got no grant, and an eviction of the other site stayed pending. The witness executes nothing, so it did not know that a majority was still enough.

@@ -24,3 +24,4 @@ Those share only b2, so the log cannot allow both, and a copy of b2 could be in 
 
 **Tests.** `site_without_its_learner_takes_over_after_a_short_absence_of_the_witness` and `site_whose_learner_has_crashed_takes_over_after_a_long_absence_of_the_witness` fail in every seed without the fix.
 `learner_that_was_cut_off_stands_in_soon_after_the_witness_has_crashed` guards the other side. Both of the tester's cases now serve on a lab, 0.1 s after the witness is back.
+`site_with_a_silent_learner_takes_over_after_a_long_absence_of_the_witness` and `silent_learner_returns_after_a_voter_has_died_soon_after_the_witness` show the waits that remain, and are expected to fail.

@@ -29,3 +29,4 @@ If one of them is reverted with its memory, a witness with its own disk still ha
 The tester's case now serves on a lab after 0.4 s.
 
 If a change of voters was under way when the witness stopped, it still polls them all.
+The argument rests on the rules `CompareIncarnations` and `Forget`. No script shows that this poll needs them.

@@ -48,6 +48,9 @@ known_issues![
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
     lone_site_that_is_cut_from_the_witness_loses_its_leader => "partitions settle transfers and",
     cut_leaves_a_learner_of_the_witnesss_side_on_the_other: ProductionRoles => "partitions settle transfers",
+    witness_and_a_voter_die_at_once_beside_a_slow_learner: ProductionRoles => "partitions settle transfers",
+    site_with_a_silent_learner_takes_over_after_a_long_absence_of_the_witness: ProductionRoles => "partitions settle transfers",
+    silent_learner_returns_after_a_voter_has_died_soon_after_the_witness: ProductionRoles => "partitions settle transfers",
     lone_site_gets_a_machine_back_while_the_witness_is_down: ProductionRoles => "partitions settle transfers and",
     site_dies_just_after_a_learner_of_the_other_has_got_a_vote: ProductionRoles => "partitions settle transfers and",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
@@ -170,6 +173,35 @@ fn cut_leaves_a_learner_of_the_witnesss_side_on_the_other(world: &mut World) {
     world.wait_about_a_second();
     world.expect_reason(A1, "a3, b1, b2 to come back");
     world.expect_service_at(A1);
+}
+
+/// b3 is excused so that its site could take over quickly, and so cannot stand in for b1.
+fn witness_and_a_voter_die_at_once_beside_a_slow_learner(world: &mut World) {
+    world.slow_disks(B3, ms(60));
+    world.wait(2000..=2100);
+    world.kill(B1 | W);
+    world.expect_service();
+}
+
+/// The excuse has ended, in case b3 had to stand in for a voter.
+fn site_with_a_silent_learner_takes_over_after_a_long_absence_of_the_witness(world: &mut World) {
+    world.kill(B3);
+    world.cut(W, ALL);
+    world.wait(2000..=2100);
+    world.kill(A);
+    world.repair_links();
+    world.expect_service();
+}
+
+/// The excuse has yet to end, in case site B had to take over.
+fn silent_learner_returns_after_a_voter_has_died_soon_after_the_witness(world: &mut World) {
+    world.cut(B3, ALL);
+    world.wait_about_a_second();
+    world.kill(W);
+    world.wait(400..=500);
+    world.kill(B1);
+    world.repair_links();
+    world.expect_service();
 }
 
 /// a1 cannot finish restart recovery without the witness, and the other two are no wide quorum.
