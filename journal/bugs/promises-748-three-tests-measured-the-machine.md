@@ -1,23 +1,21 @@
 # promises-748: Three tests measured the machine, and failed on a starved one
 
-**Status:** Fixed, down to one shared core for each drill.
+**Status:** Partly fixed. The two drills still need about two cores.
 
 **Found by:** CI beside other work ([report 425](../reports/425-what-the-fixes-of-rules-5-cost.md)). No run had a violation.
 
 ## How it showed
-The drills `long-history` and `object-store-down` failed at a load of 400. We ran both at once on one shared core. They answered about 3,000 of their 40,000 transfers a second, and neither had ended after 330 s. Each alone on two shared cores passed.
+The drills `long-history` and `object-store-down` failed at a load of 400. Each passed on two shared cores at a load of about 90. Both at once on one shared core answered about 3,000 of their 40,000 transfers a second, and had not ended after 330 s.
 `a_restored_ledger_finishes_the_admin_operations_that_were_under_way_at_its_cut` found no cut in time. We did not reproduce that.
 
 ## Cause
-- An upload needs a full segment, which is a quarter of a million transfers. The drills allowed 60 s for it, however few were answered.
-- A statement had 10 s, although an overloaded node sheds reads.
-- At its end, a drill sent everything that had become due, which was twelve times what it had done.
+- An upload needs a full segment, which is a quarter of a million transfers. The drills allow 60 s for it, however few are answered.
+- A statement has 10 s, although an overloaded node sheds reads.
+- At its end, a drill sends everything that has become due.
 - The third test allowed 60 s for a search that needs a number of tries.
 
 ## Fix
-While a cluster answers at least half of its load, nothing has changed. Below that, the two drills wait for a million requests, repeat the statement, and leave the backlog unsent. They then report a missed target.
-The checks of the answers are the same. The third test has 200 tries.
+The third test has 200 tries.
 
-## Test
-Each drill alone on one shared core, where it answered under half of its load, now ends with no failure and no violation. We did not run that case before the change.
-Both at once on that core now get as far as their calls about old transfers, but had still not ended after 720 s, when we stopped them. CI has no such run.
+We tried letting the drills wait longer, and drop their backlog, whenever under half of the load is answered ([the patch](../experiments/starved-drills/wait-for-transfers.patch)). Each then passed alone on one shared core, but both at once had not ended after 720 s.
+A model that read the change pointed out that a stall of the product looks the same as a starved machine. So the drills are as they were.

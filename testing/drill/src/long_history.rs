@@ -33,7 +33,6 @@ pub(crate) fn run(testbed: Testbed) -> Result<Figures> {
     let watched = watch(&mut run, &mut growth);
     run.testbed.failures.extend(watched.err().map(|error| format!("{error:#}")));
     run.require_pace(Duration::ZERO..span);
-    run.drop_a_long_backlog();
     let mut figures = run.finish()?;
     figures.missed.extend(growth.missed(rate * span.as_secs() / 3));
     Ok(Figures { growth: Some(growth), ..figures })

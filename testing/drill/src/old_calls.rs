@@ -3,10 +3,10 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use client::{Client, ReadError};
+use client::Client;
 use ledger::{Line, Rest, TimeSpan, Timestamp};
 use load::{Job, Pace, Request};
-use service::{Caller, StatementQuery, Status};
+use service::{Caller, StatementQuery};
 use tokio::runtime::Runtime;
 
 use crate::drills::await_status;
@@ -16,9 +16,6 @@ use crate::run::Run;
 const TRANSFERS: usize = 500;
 const CALL_GAP: Duration = Duration::from_millis(1);
 const POSTINGS: u16 = 100;
-/// A segment takes about a quarter of a million transfers.
-const JOBS_THAT_FILL_SEGMENTS: u64 = 1_000_000;
-const READS_IN_AN_OVERLOAD: u32 = 30;
 
 pub(crate) struct OldCalls {
     transfers: Vec<Job>,
@@ -74,45 +71,18 @@ impl OldCalls {
 /// Waits until every node has deleted the beginning of each archive, and its index has had time to follow.
 pub(crate) fn await_deletion(run: &mut Run) -> Result<()> {
     let lab = run.lab()?;
-    await_segment(run, "the oldest records leaving the disks", |_| {
+    await_status(run, "the oldest records leaving the disks", |_| {
         lab.has_first_segment().is_ok_and(|has| !has)
     })?;
     run.wait(DETECTION_TIME);
     Ok(())
 }
 
-/// Waits for something that needs a full segment. That takes transfers and not time, so the timeout does not
-/// count against a cluster that has had too few.
-pub(crate) fn await_segment(
-    run: &mut Run,
-    effect: &str,
-    shows: impl Fn(&Status) -> bool,
-) -> Result<()> {
-    let (began, jobs) = ((run.now(), run.work_done()), |run: &Run| run.stream.timeline().ended);
-    let enough = jobs(run) + JOBS_THAT_FILL_SEGMENTS;
-    loop {
-        let result = await_status(run, effect, &shows);
-        if result.is_ok() || jobs(run) >= enough || !run.has_fallen_behind_since(began) {
-            return result;
-        }
-    }
-}
-
 fn read_statement(run: &Run, mut query: StatementQuery) -> Result<Vec<Line>> {
     let client = Client::first_contact(&run.testbed.cluster, Caller::Operator, Default::default())?;
-    let (runtime, mut lines, mut reads) = (Runtime::new()?, Vec::new(), 1);
+    let (runtime, mut lines) = (Runtime::new()?, Vec::new());
     while lines.len() < POSTINGS.into() {
-        let page = match runtime.block_on(client.statement(query.clone())) {
-            // An overloaded node sheds reads.
-            Err(ReadError::NoAnswer(_))
-                if reads < READS_IN_AN_OVERLOAD
-                    && run.has_fallen_behind_since(Default::default()) =>
-            {
-                reads += 1;
-                continue;
-            }
-            page => page?,
-        };
+        let page = runtime.block_on(client.statement(query.clone()))?;
         ensure!(page.is_final, "a statement of the past is not final");
         lines.extend(page.postings);
         let Rest::From(cursor) = page.rest else { break };

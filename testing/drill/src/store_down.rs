@@ -10,22 +10,16 @@ use service::{HistoryStatus, Status};
 
 use crate::drills::await_status;
 use crate::faults::DETECTION_TIME;
-use crate::old_calls::{OldCalls, await_deletion, await_segment};
+use crate::old_calls::{OldCalls, await_deletion};
 use crate::run::Run;
 
 const SLOWDOWN_MAX: f64 = 1.2;
 
 pub(crate) fn run(run: &mut Run) -> Result<()> {
-    let result = disturb_the_stores(run);
-    run.drop_a_long_backlog();
-    result
-}
-
-fn disturb_the_stores(run: &mut Run) -> Result<()> {
     ensure!(run.testbed.cluster.history.is_some(), "this drill needs a lab with object stores");
     let (lab, span, old_calls) = (run.lab()?, run.testbed.settings.span, OldCalls::note(run)?);
     run.wait_until(span / 3);
-    await_segment(run, "an upload", |status| uploaded_bytes(status) > 0)?;
+    await_status(run, "an upload", |status| uploaded_bytes(status) > 0)?;
     let (healthy, objects) = (Duration::ZERO..run.now(), lab.objects_in(Site::A)?);
     run.mark(format!("wiped store a, with {} objects", objects.len()));
     lab.wipe_store(Target::SiteA)?;
@@ -49,7 +43,7 @@ fn disturb_the_stores(run: &mut Run) -> Result<()> {
     let (down, uploaded) = (stopped_at..run.now(), uploaded_bytes(&run.status()?));
     run.mark("started both stores");
     lab.start_store(Target::All)?;
-    await_segment(run, "uploads going on", |status| uploaded_bytes(status) > uploaded)?;
+    await_status(run, "uploads going on", |status| uploaded_bytes(status) > uploaded)?;
     run.wait(DETECTION_TIME);
     run.require_pace(healthy.end..run.now());
     run.require(move |timeline| {
