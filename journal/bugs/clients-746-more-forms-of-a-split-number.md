@@ -20,6 +20,7 @@ The check of [clients-512](clients-512-an-amount-with-two-commas.md) looked only
 It also looks at an optional cell before the amount, passes over a remark in brackets or after three digits, and knows a negative exponent.
 
 The third row has the very bytes that a spreadsheet saves for 234 to account 1, with the note 5000. Refusing it would refuse each file that has a short account, an amount of three digits and an invoice number.
+We tried that ([the patch](../experiments/split-account-numbers/refuse.patch)), and it refused 500 to account 34 for invoice 20270117.
 People write commas in sums, and hardly ever in account numbers, so that would stop many sound files for one such row. A file with semicolons or quotes has only one reading.
 
 ## Tests

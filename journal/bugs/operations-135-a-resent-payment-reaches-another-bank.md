@@ -20,6 +20,9 @@ That cannot change within the present interface. Take two histories that differ 
 So either both debits are refused or neither is. Refusing both means that the header becomes compulsory after a loss, or that an operator must release each member. The interface says that a request *may* carry the header, and that a restored ledger serves one without it.
 Nor can the restore learn of the block. It is for the case in which no node's disk is left, and a member's act never passes through an admin host.
 
+We tried the compulsory header ([the patch](../experiments/compulsory-ledger-header/after-a-loss.patch)). The blocked account then pays nothing. But nor does any other program that sends no header: in a tester's script, a bank's rightful resend was refused,
+and the invoice that it funded went unpaid. That breaks the published interface. It also leaves the block lifted, so other members' credits would still settle. We did not keep it.
+
 ## Tests
 `after_a_loss_no_member_takes_the_number_of_anothers_lost_account`, and `known_issues::a_block_that_a_restore_has_lost_lets_no_money_out`, which is expected to fail.
 
