@@ -11,4 +11,7 @@ Both entries arrive, and their `asked_at` has the right order.
 
 **Tests.** `a_node_that_missed_a_change_has_its_note_before_that_of_its_undoing` was expected to fail, and passes. The process test no longer sorts the entries.
 
+**What remains.** `a_node_that_missed_forty_changes_of_a_limit_has_the_note_of_the_first` is expected to fail. Every entry still arrives, with the right `asked_at`.
+Refusing the 33rd change was not built: with 32 changes, one operator could then keep another from undoing a drain or a limit throughout an outage.
+
 **Cost.** The policy grows by about 6 KB (calculated). A node of the release before passes none of it on.

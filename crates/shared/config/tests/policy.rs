@@ -106,3 +106,20 @@ async fn no_operators_request_waits_behind_anothers_flood() {
         file.forget_notes(class, due);
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it can record the later changes first")]
+    fn a_node_that_missed_forty_changes_of_a_limit_has_the_note_of_the_first() {
+        let changed = (1..=40).fold(Policy::default(), |policy, at_ms| {
+            amended(&policy, at_ms, json!({ "limits": { "7": { "reads_per_s": at_ms } } }))
+        });
+        let directory = tempfile::tempdir().unwrap();
+        PolicyFile::open(directory.path()).unwrap().change(|it| it.merge(changed)).unwrap();
+        let saved = std::fs::read_to_string(directory.path().join("policy")).unwrap();
+        assert!(saved.contains("reads 39\""));
+        assert!(saved.contains("reads 1\""), "it can record the later changes first");
+    }
+}
