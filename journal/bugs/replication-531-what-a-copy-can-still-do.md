@@ -29,6 +29,7 @@ A node takes a leap of its wall clock for a fault until two others agree with it
 
 A correction now also lifts the limit of one drop of the readings a second, because taking the snapshot may have paused the machine.
 A time is still at most 200 ms ahead of the median. After a leap, an epoch may wait for the next reports.
+If every machine's timers stand still together, no clock is left to agree with the leap. That looks like [a step of every wall clock](ledger-442-small-jumps-pass-the-promised-200-ms.md), and times stay early, as before.
 
 ## If the wall clock goes back too
 Nothing on the machine then shows that time has passed, and it stamps entries by its wrong clock until its peers' reports arrive. That is open, and its script fails 15 of 30 seeds. We built these:

@@ -28,5 +28,5 @@ If one of them is reverted with its memory, a witness with its own disk still ha
 `witness_restarts_while_a_site_has_one_machine_left` tries the deaths in several orders, and an empty disk. It fails in every seed without the fix. `witness_that_has_polled_a_majority_meets_a_leader_with_its_forgotten_acknowledgement` has the absent machines only cut off.
 The tester's case now serves on a lab after 0.4 s.
 
-If a change of voters was under way when the witness stopped, it still polls them all.
+If a change of voters was under way when the witness stopped, it still polls them all. It also does if both dead machines still vote, because they and the witness are a majority. A second tester found that the manual had left that out.
 The argument rests on the rules `CompareIncarnations` and `Forget`. No script shows that this poll needs them.

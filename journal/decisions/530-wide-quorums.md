@@ -45,7 +45,7 @@ Learners and a witness without a vote are now asked in elections, and learners a
 | Faults | Ends when |
 |---|---|
 | A site dies, and a learner of the other within about half a second | The learner is back if it was only cut off. Otherwise the site must return too, or `meridian recover` gives it up |
-| The witness is down, and two machines of one site | The witness is back: see [replication-660](../bugs/replication-660-a-restarted-witness-waited-for-a-dead-voter.md) |
+| The witness is down, and two machines of one site | The witness is back. If it has restarted and both machines still vote, they must be too: see [replication-660](../bugs/replication-660-a-restarted-witness-waited-for-a-dead-voter.md) |
 | A site serves alone with the other in contact, and lacks both the witness and one machine | The witness is back |
 | A lone site has lost a machine and the witness's machine. It cannot log a replacement of the witness | An empty witness starts under the old name and key, or `meridian recover` |
 | A site serves alone, lacks a machine, and is cut from the witness, although the other site reaches both | The faults end |
