@@ -1,6 +1,6 @@
 # promises-2: A node that held commits which the others had lost waited silently
 
-**Status:** Partly fixed. Two [narrow limits](#pins-and-check-values) remain, each with a test that is expected to fail. A commit that its node does not know of is kept since [the ledger waits for its learners](replication-111-the-ledger-resumed-without-its-learners.md), unless that node ran on another disk meanwhile.
+**Status:** Partly fixed. Two [narrow limits](#the-archives-are-asked) remain, each with a test that is expected to fail. A commit that its node does not know of is kept since [the ledger waits for its learners](replication-111-the-ledger-resumed-without-its-learners.md), unless that node ran on another disk meanwhile.
 
 **Found by:** The reviewing models of `eb8aab4`.
 
@@ -126,9 +126,29 @@ We had argued that the peers cannot know which index they will be asked about. T
 None of these can be produced on real processes in a test's time.
 
 **What is left** is a disk that returns after its node has run on another, since no pin marks its place. That can be any index, so only an unbounded record could answer for it.
-`few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk` and `a_node_that_has_lost_nothing_rejoins_although_the_others_have_forgotten_its_term` are expected to fail.
+`few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk` and `a_node_that_has_lost_nothing_rejoins_although_the_others_have_forgotten_its_term` were expected to fail.
 In the second the status now says *too old to compare*, and reports no loss.
 
 **Why no bounded record can do.** Suppose that the peers keep at most b bits about their compacted entries, and that a returning disk may end at any of n > b of them, with one lost entry.
 Of the 2^n histories that have one of two payloads at each index, two then leave the same record. Take the first index at which they differ. The disk that ends there in the one history is merely old in it, and has a lost commit in the other.
-The peers must give it the same answer in both, so they either hide a loss or refuse an innocent disk. Only the archives are unbounded, and asking them is still untried.
+The peers must give it the same answer in both, so they either hide a loss or refuse an innocent disk. Only the archives are unbounded.
+
+## The archives are asked
+No new exchange was needed. A disk that old needs a state transfer, which already compared the archives. But it only failed, again and again, and its log told the operator to empty the disk.
+If it outran the replay of the node's own log, it overwrote the lost records instead.
+
+Now the fetch reports a contradiction, and once two sources have given one, the node withdraws and the loss is stored. [Decision 680](../decisions/680-two-archives-prove-a-loss.md) says why that raises no false alarm.
+
+| Test | Shows |
+|---|---|
+| `a_node_is_named_if_only_its_archive_shows_the_lost_transfer` | The whole path and its way out, on real processes. The test writes the other history's records itself |
+| `few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk` | The withdrawal. These scenarios have no archives, so the test now says what a fetch finds |
+| `records_that_a_replay_may_yet_confirm_are_not_replaced`, `a_later_checkpoint_with_fewer_records_is_of_another_history` | The store's part |
+| `one_source_whose_archive_differs_shows_no_loss` | No alarm for one bad source |
+
+The cost is that a replica which holds records that a recovery gave up replays its own log before it fetches.
+
+**What is left.** A lost entry that made no stable record shows nothing. That is a read, or a transfer of the node's last milliseconds.
+A log whose replica has moved away meanwhile fetches nothing, so the proof above still holds for it: `few_lost_commits_are_kept_although_their_replica_has_moved_while_it_ran_on_another_disk` is expected to fail.
+[An attempt](../experiments/lost-histories/README.md) to keep such logs set healthy nodes apart. The node's other partitions are still compared.
+A disk whose term is forgotten is still *too old to compare*, which loses nothing.

@@ -132,6 +132,63 @@ fn a_loss_is_announced_although_the_node_that_showed_it_was_emptied() {
     assert!(!says("LOST"));
 }
 
+/// A lab cannot revert a leader with its memory, so the test writes the records that the lost history would have left.
+/// A restore gives a3 a checkpoint that confirms them, and so many openings make the others compact their logs.
+#[test]
+fn a_node_is_named_if_only_its_archive_shows_the_lost_transfer() {
+    let dir = start_lab(1);
+    assert!(!was_settled(&dir, 1));
+    dir.succeed("backup take --to backups --cluster lab.json");
+    lab(&dir, &["restore --from backups", "kill a3"]);
+    let data = dir.cluster().node("a3").unwrap().data.clone();
+    let old = data.with_extension("old");
+    assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
+    let segment = "archive/0/000000000000.segment";
+    let (bytes, mut at) = (fs::read(old.join(segment)).unwrap(), 0);
+    let mut forged = ledger::ArchiveBatch::at(ledger::ArchiveOffset(0));
+    while let Ok((mut record, len)) = ledger::Record::decode(&bytes[at..], forged.end()) {
+        match &mut record {
+            ledger::Record::Decided(decision) => decision.transfer.id.0 ^= 2,
+            // The backup's audit entry comes last, and would have another time.
+            ledger::Record::Piece(piece) => {
+                let mut fields = json!(piece);
+                fields["bytes"][1][0] = json!(fields["bytes"][1][0].as_u64().unwrap() ^ 1);
+                *piece = serde_json::from_value(fields).unwrap();
+            }
+            _ => {}
+        }
+        forged.push(&record);
+        at += len;
+    }
+    fs::write(old.join(segment), &forged.bytes).unwrap();
+
+    lab(&dir, &["up"]);
+    let checkpoints =
+        || {
+            let cluster = dir.cluster();
+            let files =
+                cluster.data_nodes().map(|it| fs::read_dir(it.data.join("checkpoints")).unwrap());
+            Vec::from_iter(files.map(|it| {
+                it.flatten().flat_map(|it| it.metadata()).map(|it| it.len()).sum::<u64>()
+            }))
+        };
+    let rows = String::from_iter((100..2_000_000).map(|account| format!("{account},7,5,0\n")));
+    let accounts = format!("account,member,opening_balance,overdraft_limit\n{rows}");
+    fs::write(dir.path().join("more.csv"), accounts).unwrap();
+    dir.succeed("accounts import more.csv --cluster lab.json");
+    until(|| checkpoints().iter().all(|&len| len > 1 << 20));
+    dir.succeed("verify --cluster lab.json --wait 60");
+    lab(&dir, &["kill all"]);
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(old, &data)).unwrap();
+    lab(&dir, &["start all"]);
+    until(|| {
+        ask(&dir, "status")["waiting_for"].to_string().contains("a3 to be examined: transfers")
+    });
+    assert!(fs::read(data.join(segment)).unwrap().starts_with(&forged.bytes));
+    assert!(!was_settled(&dir, 2));
+    give_up(&dir, &["a3"]);
+}
+
 #[test]
 fn a_restore_announces_the_loss_that_its_backup_followed() {
     let dir = lose_an_invoice_on_all_disks_but_one();

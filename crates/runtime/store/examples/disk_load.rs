@@ -224,7 +224,12 @@ fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
 fn rejoin(dir: &Path, number: usize, source: &Arc<Node>) {
     let node = Node::open(dir, number, Arc::downgrade(source));
     PLACEMENT.all().for_each(|partition| {
-        node.store.submit(Job::Fetch { partition, from: NodeId(1), may_defer_history: false })
+        node.store.submit(Job::Fetch {
+            partition,
+            from: NodeId(1),
+            may_defer_history: false,
+            replay: Default::default(),
+        })
     });
     timed("a rejoin", || node.stored.lock().iter().take(6).count());
 }

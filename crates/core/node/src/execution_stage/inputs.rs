@@ -46,7 +46,9 @@ impl ExecutionStage {
                 News::Fetched(ledger, position) => self.fetched(*ledger, position),
                 News::Fetch { partition, from, may_defer_history } => {
                     self.state_transfers.begin(partition, now);
-                    self.outbox.disk(Job::Fetch { partition, from, may_defer_history });
+                    let replica = self.replicas.get(&partition);
+                    let replay = replica.map(|it| it.replay(&self.replicator)).unwrap_or_default();
+                    self.outbox.disk(Job::Fetch { partition, from, may_defer_history, replay });
                 }
                 News::Hold(partition) => self.outbox.disk(Job::Hold(partition)),
                 News::Release(partition) => self.leaving.push(partition),
@@ -269,7 +271,9 @@ impl ExecutionStage {
                 self.state_transfers.progress(partition, bytes_done, bytes_total)
             }
             Done::Offloaded(outcome) => self.offloading.finished(outcome, replicas, outbox),
-            Done::FetchFailed(partition) => self.state_transfers.end(partition),
+            Done::FetchFailed(partition) | Done::FetchContradicted(partition, _) => {
+                self.state_transfers.end(partition)
+            }
             other => unreachable!("replication keeps {other:?} for itself"),
         }
     }

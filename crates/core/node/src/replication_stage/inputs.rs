@@ -88,6 +88,9 @@ impl ReplicationStage {
                 replicator.checkpointed(group(partition), index)
             }
             Done::FetchFailed(partition) => replicator.fetch_failed(now, group(partition)),
+            Done::FetchContradicted(partition, source) => {
+                replicator.fetch_contradicted(now, group(partition), source)
+            }
             Done::MissingHistory(partition, bytes) => {
                 return replicator.set_missing_history(group(partition), bytes);
             }

@@ -45,6 +45,8 @@ pub struct CatchUp {
     pub unreadable: Option<u64>,
     /// The sources that have been asked since the last success.
     tried: NodeSet,
+    /// The sources whose archives have contradicted this replica's.
+    contradicted_by: NodeSet,
     retry_at: Time,
     /// Sampled log indexes, each with the total bytes that had been appended up to it.
     milestones: VecDeque<(u64, u64)>,
@@ -230,6 +232,12 @@ impl Replica {
     pub fn fetch_failed(&mut self, cluster: &ClusterView) {
         self.catch_up.fetching = None;
         self.catch_up.retry_at = cluster.now() + cluster.tuning().lag_limit;
+    }
+
+    /// Returns whether a second source has contradicted this replica's archive. One alone may be wrong itself.
+    pub fn note_contradiction(&mut self, source: NodeId) -> bool {
+        self.catch_up.contradicted_by = self.catch_up.contradicted_by.with(source);
+        self.catch_up.contradicted_by.len() > 1
     }
 
     /// Returns whether the checkpoint replaces the log. It does not if the log has meanwhile

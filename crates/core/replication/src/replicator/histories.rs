@@ -2,11 +2,12 @@
 //! together, so one lost entry sets all of a node's replicas apart.
 
 use super::Replicator;
+use crate::liveness::clock::Time;
 use crate::loss::Loss;
 use crate::packet::Verdict;
 use crate::replica::Replica;
-use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
+use crate::topology::{GroupId, NodeId};
 
 impl Replicator {
     /// Whether this node has committed entries that the others have lost. Its state is then of
@@ -71,6 +72,24 @@ impl Replicator {
                 nodes,
                 "their logs are of another history than ours"
             );
+        }
+    }
+
+    /// Like [`Self::fetch_failed`], if the source's archive lacks records that this replica's log has made. The logs
+    /// keep only samples of their old entries, so nothing else may show that.
+    pub fn fetch_contradicted(&mut self, now: Time, group: GroupId, source: NodeId) {
+        self.fetch_failed(now, group);
+        if let Some(replica) = self.replicas.get_mut(group)
+            && replica.note_contradiction(source)
+        {
+            tracing::error!(
+                event = "lost_commits",
+                "the other nodes' archives lack records that are committed here: this node takes no \
+                 further part, and its data directory must be kept"
+            );
+            replica.note_lost_commits();
+            self.cluster.note_loss(&Loss::default());
+            self.should_reconcile = true;
         }
     }
 

@@ -1257,6 +1257,30 @@ fn a_machine_that_was_removed_while_it_was_down_shows_no_loss() {
     assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
 }
 
+/// a3 runs on another disk meanwhile, so nothing tells the peers which entries they will be asked about.
+#[test]
+fn few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk() {
+    let mut world = revert_the_others_and_go_far_beyond_with(1, |it| grow_the_logs(it, 6));
+    let before = world.machine(3).disk.logs[&GroupId(0)].1.last().cloned();
+    world.contradicting = OTHERS.into();
+    for _ in 0..2 {
+        assert_a3_is_named_when_it_starts(&mut world);
+        assert!(world.machine(3).disk.logs[&GroupId(0)].1.last() == before.as_ref());
+        assert!(world.node(1).overview().waiting_for[0].contains("LOST") && world.serves());
+        world.contradicting.clear();
+    }
+}
+
+#[test]
+fn one_source_whose_archive_differs_shows_no_loss() {
+    let mut world = revert_the_others_and_go_far_beyond_with(0, |it| grow_the_logs(it, 6));
+    world.contradicting = vec![2];
+    world.start(&[3]);
+    world.run(2 * SECOND);
+    assert!(world.fetches.contains(&(NodeId(3), NodeId(1))), "a3 has needed no second source");
+    assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
+}
+
 mod known_issues {
     use super::*;
 
@@ -1287,12 +1311,24 @@ mod known_issues {
         assert!(has_its_replicas, "a1 has adopted the lost moves");
     }
 
-    /// a3 runs on another disk meanwhile, so nothing tells the peers which entries they will be asked about.
+    /// A log that has moved away fetches nothing, so no archive is asked about it.
     #[test]
-    #[should_panic(expected = "the status says []")]
-    fn few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk() {
-        let mut world = revert_the_others_and_go_far_beyond_with(1, |it| grow_the_logs(it, 6));
-        assert_a3_is_named_when_it_starts(&mut world);
+    #[should_panic(expected = "a3 has lost its log")]
+    fn few_lost_commits_are_kept_although_their_replica_has_moved_while_it_ran_on_another_disk() {
+        let mut world = revert_the_others_and_go_far_beyond_with(1, |world| {
+            world.add_a4();
+            world.kill(&[3]);
+            world.run(3 * SECOND);
+            world.start(&[3]);
+            grow_the_logs(world, 6);
+            assert!(!world.node(3).holds_group(GroupId(0)));
+        });
+        world.contradicting = OTHERS.into();
+        let before = world.machine(3).disk.logs[&GroupId(0)].1.last().cloned();
+        world.start(&[3]);
+        world.run(3 * SECOND);
+        let last = world.machine(3).disk.logs[&GroupId(0)].1.last();
+        assert!(last == before.as_ref(), "a3 has lost its log");
     }
 
     /// Nothing shows that a3's log is of the others' history once they have no pin for it, as after it has run on another disk.

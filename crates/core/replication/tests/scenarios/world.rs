@@ -175,6 +175,8 @@ pub struct World {
     pub fetch_time: Duration,
     pub proposing: bool,
     pub checkpointing: bool,
+    /// The nodes whose archives a fetch finds to lack its own records of the first group.
+    pub contradicting: Vec<u8>,
     /// The topology that a node is given at its start.
     pub topology: Topology,
     /// The nodes that are in this one are given it instead.
@@ -242,6 +244,7 @@ impl World {
             fetch_time: 100 * MS,
             proposing: true,
             checkpointing: true,
+            contradicting: Vec::new(),
             earlier_file: None,
             topology: Self::topology().with_rotating_roles(),
             machines: ALL
@@ -510,6 +513,9 @@ impl World {
                 self.machine(me.0).disk.checkpoints.remove(&group);
                 self.machine(me.0).applied.remove(&group);
                 replicator.released(group);
+            }
+            Event::Fetch(group @ GroupId(0), from) if self.contradicting.contains(&from.0) => {
+                replicator.fetch_contradicted(now, group, from)
             }
             Event::Fetch(group, from) => {
                 self.fetches.push((me, from));

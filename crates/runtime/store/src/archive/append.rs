@@ -145,10 +145,10 @@ impl Archive {
         Some(xxhash_rust::xxh3::xxh3_128(&bytes))
     }
 
-    pub fn other_history(&self) -> io::Error {
+    fn other_history(&self) -> io::Error {
         let partition = self.partition.0;
         io::Error::other(format!(
-            "the archive of partition {partition} is not of the cluster's history; empty this node's data directory"
+            "the archive of partition {partition} is not of the cluster's history; it may hold lost transfers, so keep a copy of this node's data directory before you empty it"
         ))
     }
 }

@@ -5,13 +5,16 @@
 //! archive is appended to in the ordinary way, so whatever a crash leaves of it need only be
 //! compared, and not copied again.
 //!
+//! Invariant: no record that this replica's own log has made is replaced. If the peer lacks one, the ledger has
+//! lost a history, which the logs' samples may be too few to show.
+//!
 //! Old records are left out if the object stores have them, or if the node lets them wait for `backfill`.
 
 use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
 use ledger::{ArchiveOffset, PartitionId};
-use node::disk::{Checkpoint, Done};
+use node::disk::{Checkpoint, Done, Replay};
 use replication::NodeId;
 
 use super::Failure::{self, Disk, Peer};
@@ -41,6 +44,7 @@ pub fn fetch(
     partition: PartitionId,
     from: NodeId,
     may_defer_history: bool,
+    replay: Replay,
 ) -> io::Result<()> {
     let (control, partition_files) = (&*storage.control, &*storage.of(partition));
     let progress =
@@ -57,6 +61,7 @@ pub fn fetch(
             progress,
             generation,
             agreed,
+            replay,
         }
         .run(storage, may_defer_history)
     });
@@ -67,11 +72,18 @@ pub fn fetch(
         Err(Peer(error)) => {
             tracing::warn!(partition = partition.0, from = from.0, %error, "could not fetch a checkpoint");
             partition_files.checkpoints.remove_draft(Author::Peer)?;
-            Done::FetchFailed(partition)
+            match error.downcast::<Contradiction>() {
+                Ok(_) => Done::FetchContradicted(partition, from),
+                Err(_) => Done::FetchFailed(partition),
+            }
         }
     });
     Ok(())
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("the peer's archive lacks records that are committed here")]
+struct Contradiction;
 
 struct Fetch<'a> {
     control: &'a Control,
@@ -82,6 +94,7 @@ struct Fetch<'a> {
     /// In this generation, our archive is the same as the source's up to `agreed`.
     generation: Generation,
     agreed: ArchiveOffset,
+    replay: Replay,
 }
 
 impl Fetch<'_> {
@@ -128,6 +141,10 @@ impl Fetch<'_> {
         let stored = self.partition_files.checkpoints.newest();
         if stored.is_some_and(|stored| stored.header().applied.index > offer.header.applied.index) {
             return Err(outdated());
+        }
+        let Header { epoch, archive_end, .. } = offer.header;
+        if epoch >= self.replay.epoch && archive_end < self.replay.archive_end {
+            return Err(io::Error::other(Contradiction));
         }
         let archive_len =
             offer.header.archive_end.0.saturating_sub(self.partition_files.archive.end().0);
@@ -187,8 +204,14 @@ impl Fetch<'_> {
         while let Ok(held) = archive.read_valid(self.agreed, archive.end().min(to))
             && let end = held.end()
             && end > self.agreed
-            && is_same(archive, self.remote, &mut self.stream, self.agreed..end).map_err(Peer)?
         {
+            match is_same(archive, self.remote, &mut self.stream, self.agreed..end).map_err(Peer)? {
+                Some(true) => {}
+                Some(false) if self.replay.may_confirm(self.agreed) => {
+                    return Err(Peer(io::Error::other("the log here must be replayed first")));
+                }
+                _ => break,
+            }
             self.agreed = end;
             self.progress.advance(0);
             self.control.check().map_err(Disk)?;
@@ -209,15 +232,16 @@ impl Fetch<'_> {
         // from here either. Replication has chosen the peer, so at least the logs are of one history.
         last.start =
             theirs.gap.as_ref().map_or(last.start, |gap| gap.end.clamp(last.start, last.end));
-        let is_remote = archive.is_remote(last.start) || last.start < theirs.watermark.offset();
-        Err(io::Error::other(match compare(storage, archive, &mut self.stream, last)? {
+        Err(io::Error::other(match compare(storage, archive, &mut self.stream, last.clone())? {
             Comparison::Same => return Ok(()),
             Comparison::DamagedHere => "the archive here must be repaired first",
             Comparison::DamagedThere => "the peer's archive must be repaired first",
-            Comparison::Different if is_remote => {
-                "an object store cannot be read, or the histories differ"
-            }
-            Comparison::Different => return Err(archive.other_history()),
+            // A repair may have ended between the first comparison and the search for damage.
+            Comparison::Different => match is_same(archive, self.remote, &mut self.stream, last)? {
+                Some(true) => return Ok(()),
+                Some(false) => return Err(io::Error::other(Contradiction)),
+                None => "an object store or a disk cannot be read",
+            },
         }))
     }
 

@@ -91,7 +91,7 @@ fn compare(
     Range { start: from, end: to }: Range<ArchiveOffset>,
 ) -> io::Result<Comparison> {
     let partition = archive.partition;
-    Ok(if is_same(archive, &storage.remote, stream, from..to)? {
+    Ok(if is_same(archive, &storage.remote, stream, from..to)? == Some(true) {
         Comparison::Same
     } else if !archive.check(from..to, &storage.control) {
         Comparison::DamagedHere
@@ -102,15 +102,16 @@ fn compare(
     })
 }
 
+/// It is `None` if either side cannot read the bytes.
 fn is_same(
     archive: &Archive,
     remote: &Remote,
     stream: &mut (impl Read + Write),
     Range { start: from, end: to }: Range<ArchiveOffset>,
-) -> io::Result<bool> {
+) -> io::Result<Option<bool>> {
     let theirs: Option<u128> =
         ask(stream, &Request::Fingerprint { partition: archive.partition, from, to })?;
-    Ok(theirs.is_some() && theirs == archive.fingerprint(from..to, remote))
+    Ok(theirs.and_then(|theirs| Some(theirs == archive.fingerprint(from..to, remote)?)))
 }
 
 /// Describes the source's newest checkpoint.

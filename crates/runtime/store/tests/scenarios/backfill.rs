@@ -39,7 +39,12 @@ fn runs(machine: &Machine) -> Vec<Vec<u8>> {
 fn newcomer_with_a_gap(source: &Machine) -> (Machine, u64) {
     let machine = newcomer_at(source);
     machine.wire.hide_sources(true);
-    let fetch = Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: true };
+    let fetch = Job::Fetch {
+        partition: PARTITION,
+        from: NodeId(2),
+        may_defer_history: true,
+        replay: Default::default(),
+    };
     let Done::MissingHistory(PARTITION, missing) = machine.run(fetch) else { panic!("no gap") };
     assert!(matches!(machine.next(), Ok(Done::Fetched(_))));
     (machine, missing)
@@ -157,7 +162,12 @@ fn a_gap_that_a_failed_fetch_has_left_gives_way_to_the_nodes_own_records() {
     let (source, _, decisions) = source();
     let machine = newcomer_at(&source);
     machine.wire.after(300_000, |_| Err(ErrorKind::ConnectionReset.into()));
-    let fetch = Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: true };
+    let fetch = Job::Fetch {
+        partition: PARTITION,
+        from: NodeId(2),
+        may_defer_history: true,
+        replay: Default::default(),
+    };
     assert!(matches!(machine.run(fetch), Done::FetchFailed(_)) && machine.path(GAP).exists());
     let (mut books, opened) = open_books();
     machine.submit(Job::Archive(PARTITION, opened));

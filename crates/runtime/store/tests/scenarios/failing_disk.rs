@@ -59,6 +59,11 @@ fn a_full_disk_during_a_fetch_is_not_blamed_on_the_peer() {
     let ((source, ..), machine) = (Machine::with_history(10), Machine::founder(&[PARTITION]));
     symlink("/dev/full", machine.path("archive/0/000000000000.segment")).unwrap();
     machine.connect_to(&source);
-    machine.submit(Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false });
+    machine.submit(Job::Fetch {
+        partition: PARTITION,
+        from: NodeId(2),
+        may_defer_history: false,
+        replay: Default::default(),
+    });
     assert!(matches!(machine.next(), Err::<Done, _>(Error::Full { .. })));
 }

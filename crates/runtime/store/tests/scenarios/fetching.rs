@@ -29,7 +29,12 @@ fn checkpoint_len(machine: &Machine) -> u64 {
 fn an_empty_disk_becomes_a_copy_of_its_peer() {
     let (source, books, decisions) = Machine::with_history(400_000);
     let mut machine = newcomer_at(&source);
-    machine.submit(Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false });
+    machine.submit(Job::Fetch {
+        partition: PARTITION,
+        from: NodeId(2),
+        may_defer_history: false,
+        replay: Default::default(),
+    });
     let Ok(Done::Fetching { bytes_done: 0, bytes_total, .. }) = machine.next_or_progress() else {
         panic!()
     };
@@ -149,7 +154,12 @@ fn a_checkpoint_that_is_replaced_during_a_fetch_stays_whole_for_it() {
         resumed.recv().map_err(std::io::Error::other)
     });
 
-    machine.submit(Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false });
+    machine.submit(Job::Fetch {
+        partition: PARTITION,
+        from: NodeId(2),
+        may_defer_history: false,
+        replay: Default::default(),
+    });
     stalled.recv().unwrap();
     source.checkpoint(&books, 20);
     // Time for the old file to be shrunk, if it wrongly were.

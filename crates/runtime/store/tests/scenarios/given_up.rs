@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::sync::mpsc;
 
 use ledger::{ArchiveBatch, Record};
-use node::disk::{Done, Job, LookupResult};
+use node::disk::{Done, Job, LookupResult, Replay};
 use replication::NodeId;
 
 use crate::books::{Books, Settled};
@@ -72,7 +72,12 @@ fn a_copy_that_is_still_under_way_fails() {
         stall.send(()).unwrap();
         resumed.recv().map_err(std::io::Error::other)
     });
-    survivor.submit(Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false });
+    survivor.submit(Job::Fetch {
+        partition: PARTITION,
+        from: NodeId(2),
+        may_defer_history: false,
+        replay: Default::default(),
+    });
     stalled.recv().unwrap();
     let (books, decisions) = go_on_differently(&survivor, 50);
     survivor.checkpoint(&books, 5);
@@ -117,10 +122,42 @@ fn a_node_that_has_vouched_for_it_neither_fetches_nor_continues_another() {
     let (books, _) = go_on_differently(&source, 50);
     source.checkpoint(&books, 10);
     machine.connect_to(&source);
-    assert!(machine.fetch().is_none());
+    assert!(matches!(machine.fetch_after(Replay::default()), Done::FetchContradicted(..)));
 
     go_on_differently(&machine, 50);
     assert!(machine.next().unwrap_err().to_string().contains("is not of the cluster's history"));
+}
+
+#[test]
+fn records_that_a_replay_may_yet_confirm_are_not_replaced() {
+    let ((source, ..), mut machine) = (Machine::with_history(100), Machine::founder(&[PARTITION]));
+    let (books, decisions) = go_on_differently(&machine, 1);
+    machine.expect_to_recall(&decisions);
+    machine.restart();
+    machine.connect_to(&source);
+    let (held, archive_end) = (machine.archive_bytes(), books.ledger.archive_end());
+    for replay in [
+        Replay { is_under_way: true, ..Replay::default() },
+        Replay { archive_end, ..Replay::default() },
+    ] {
+        assert!(matches!(machine.fetch_after(replay), Done::FetchFailed(_)));
+        assert!(machine.archive_bytes() == held);
+    }
+    go_on_differently(&machine, 1);
+    machine.expect_to_recall(&decisions);
+    assert!(matches!(machine.fetch_after(Replay::default()), Done::FetchContradicted(..)));
+}
+
+#[test]
+fn a_later_checkpoint_with_fewer_records_is_of_another_history() {
+    let [machine, source] = [(); 2].map(|()| Machine::founder(&[PARTITION]));
+    let ((own, _), (books, _)) = (go_on_differently(&machine, 1), go_on_differently(&source, 0));
+    source.checkpoint(&books, 10);
+    machine.connect_to(&source);
+    let (epoch, archive_end) = (books.ledger.epoch(), own.ledger.archive_end());
+    let fetch_in = |epoch| machine.fetch_after(Replay { epoch, archive_end, is_under_way: false });
+    assert!(matches!(fetch_in(epoch), Done::FetchContradicted(..)));
+    assert!(matches!(fetch_in(epoch.next()), Done::Fetched(_)), "the source is only behind");
 }
 
 #[test]

@@ -536,7 +536,12 @@ fn an_empty_disk_copies_the_index_and_no_segment_that_the_stores_have() {
     newcomer.stores = sites.machine.stores.clone();
     newcomer.start();
     newcomer.connect_to(&sites.machine);
-    newcomer.submit(Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false });
+    newcomer.submit(Job::Fetch {
+        partition: PARTITION,
+        from: NodeId(2),
+        may_defer_history: false,
+        replay: Default::default(),
+    });
     let_it_backfill(&newcomer);
     assert!(newcomer.wire.take_count() < SEGMENT_LEN && !segment(&newcomer, 0).exists());
     assert_eq!(newcomer.restart().checkpoints.len(), 1);
@@ -550,7 +555,12 @@ fn newcomer_with_a_gap(sites: &Sites) -> Machine {
     newcomer.start();
     newcomer.connect_to(&sites.machine);
     newcomer.wire.hide_sources(true);
-    let fetch = Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false };
+    let fetch = Job::Fetch {
+        partition: PARTITION,
+        from: NodeId(2),
+        may_defer_history: false,
+        replay: Default::default(),
+    };
     assert!(matches!(newcomer.run(fetch), Done::MissingHistory(_, 1..)));
     assert!(matches!(newcomer.next(), Ok(Done::Fetched(_))));
     newcomer
@@ -568,7 +578,12 @@ fn a_fallback_keeps_a_gap_open_only_while_its_site_may_lack_commits() {
     let fallbacks = || offline::read_fallbacks(&survivor.path("")).unwrap().len();
     survivor.log([entries(0, 2..30, 1)]);
     survivor.submit(keep(true));
-    let fetch = Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false };
+    let fetch = Job::Fetch {
+        partition: PARTITION,
+        from: NodeId(2),
+        may_defer_history: false,
+        replay: Default::default(),
+    };
     assert!(matches!(survivor.run(fetch), Done::MissingHistory(_, 1..)));
     assert!(matches!(survivor.next(), Ok(Done::Fetched(_))));
     assert_eq!(fallbacks(), 1);
@@ -588,7 +603,12 @@ fn the_fallback_of_an_empty_disk_keeps_no_gap_open() {
     new.connect_to(&sites.machine);
     new.log([entries(0, 2..2, 1)]);
     new.submit(Job::KeepFallbacks(Fallbacks { outage: 5, are_needed: true }.into()));
-    new.submit(Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false });
+    new.submit(Job::Fetch {
+        partition: PARTITION,
+        from: NodeId(2),
+        may_defer_history: false,
+        replay: Default::default(),
+    });
     let (mut is_fetched, mut is_whole) = (false, false);
     while !(is_fetched && is_whole) {
         let done = new.next().expect("the gap stays open");
@@ -707,7 +727,12 @@ fn an_old_disk_becomes_whole_while_one_store_is_down() {
     fs::remove_dir_all(sites.folder("a")).unwrap();
     share_stores(&sites.machine, &mut old);
     old.connect_to(&sites.machine);
-    old.submit(Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false });
+    old.submit(Job::Fetch {
+        partition: PARTITION,
+        from: NodeId(2),
+        may_defer_history: false,
+        replay: Default::default(),
+    });
     let_it_backfill(&old);
     old.expect_to_recall(&sites.decisions);
 }
