@@ -1,6 +1,6 @@
 # replication-22: A node that had got all its replicas in a lost history deleted the only copy of that history
 
-**Status:** Partly fixed. The node keeps its disk and is named. So is a machine that was added only in the lost history, with [two narrow exceptions](#an-earlier-topology-names-a-commit).
+**Status:** Partly fixed. The node keeps its disk and is named. So is a machine that was added only in the lost history, with [one narrow exception](#the-machines-are-compared-too).
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -71,5 +71,24 @@ So a node now passes on the topology of a machine that it does not know, and a l
 
 That test has left the known issues, and now also asks a node that does not lead. `a_machine_that_was_removed_while_it_was_down_shows_no_loss` guards against a false alarm. Neither ran on real processes.
 
-Two cases remain once the ledger's version is as high. One is a machine that never had a replica, and so holds no transfer: `the_status_names_a_machine_of_a_lost_history_that_never_had_a_replica` is expected to fail.
+Two cases remained once the ledger's version is as high. One is a machine that never had a replica, and so holds no transfer: `the_status_names_a_machine_of_a_lost_history_that_never_had_a_replica` was expected to fail.
 The other has no test: both histories have the same term at each of those commits, and the ledger has made a later move in each of those groups.
+
+## The machines are compared too
+In both cases the ledger has made changes of its own, which the returning topology lacks. Every data node now checks two things, which hold between any two versions of one history without a recovery:
+
+- A machine that is there now, and had joined by the earlier version, is in that version under the same name.
+- There are enough versions in between. Each arrival takes one, and each removal two, because `Change::apply` and `rebalance::dismiss` change one machine at a time.
+
+That also shows a machine that was *replaced* only in the lost history, which no move gave away. The status then tells of the loss without a name, since the name is in use.
+`the_status_names_a_machine_of_a_lost_history_that_never_had_a_replica` passes with the same steps. `the_status_names_a_machine_whose_topology_lacks_one_that_had_joined_by_then` covers the first check.
+
+**What no comparison can show.** Take these two histories, which both begin by adding a4 as version 1.
+
+1. a4 is removed while it is down, in versions 2 and 3. b3 is replaced in version 4.
+2. Version 1 is lost. b3 is replaced four times.
+
+a4 has the same disk in both, and the ledger the same topology, so whatever names a4 in the second raises a false alarm in the first.
+`the_status_names_a_machine_without_replicas_although_the_ledger_could_have_removed_it` checks that they are equal, and is then expected to fail.
+Only a list of all former machines would differ. That needs a new format and protocol, and could not cover the removals so far. We did not build it.
+The machine keeps its disk. It holds transfers only if, besides, both histories have the same term at each of its moves, and the ledger has made a later move in each of those groups.

@@ -112,14 +112,18 @@ impl Replicator {
     }
 
     /// A machine that only a lost history has added looks like one that was removed, once the ledger has made as many
-    /// changes. But if it has had a replica, its topology names a commit of that history. A disaster recovery may
-    /// rightly have given such a commit up.
+    /// changes. But its topology lacks those changes, and if it has had a replica, it names a commit of that history. A
+    /// disaster recovery may rightly have given such a commit up. Version 0 is from a cluster file, and proves nothing.
     fn compare_earlier_topology(&mut self, earlier: &Topology) {
         let present = self.cluster.topology();
-        let is_comparable = earlier.version() <= present.version()
+        let is_comparable = (1..=present.version()).contains(&earlier.version())
+            && self.witness.is_none()
             && earlier.groups.len() == present.groups.len()
             && earlier.log_cuts == present.log_cuts;
-        if is_comparable && self.replicas.iter().any(|it| it.rules_out_earlier(earlier)) {
+        if is_comparable
+            && (present.rules_out_machines_of(earlier)
+                || self.replicas.iter().any(|it| it.rules_out_earlier(earlier)))
+        {
             let loss = loss_of(earlier, present);
             self.cluster.note_loss(&loss);
         }

@@ -1210,16 +1210,24 @@ fn a_healthy_node_rejoins_although_the_leaders_samples_are_corrupt() {
 
 /// Replaces b3 until the ledger's topology is the later one, and then shows it a4's.
 fn names_a4_after_later_changes(mut world: World, of_a4: &Topology) -> bool {
+    replace_b3(&mut world, of_a4.version() + 1);
+    names_a4(world, of_a4)
+}
+
+fn replace_b3(world: &mut World, times: u64) {
     world.run(300 * MS);
     world.kill(&[6]);
     world.run(SECOND);
-    for _ in 0..=of_a4.version() {
+    for _ in 0..times {
         let since = world.node(1).topology().machine(NodeId(6)).unwrap().since;
         let address = Address { api: "new:1".into(), peer: "new:2".into() };
         let change = Change::Replace { name: "b3".into(), since, address, stopped: Vec::new() };
         world.node(1).change_machines(&change).unwrap();
         world.run(50 * MS);
     }
+}
+
+fn names_a4(mut world: World, of_a4: &Topology) -> bool {
     assert!(world.node(1).topology().version() > of_a4.version());
     world.node(1).learn_topology(of_a4.clone().into());
     world.run(SECOND);
@@ -1235,6 +1243,35 @@ fn the_status_names_a_machine_of_a_lost_history_although_the_ledger_has_a_later_
     let lost = world.node(8).topology().clone();
     world.kill(&[8]);
     assert!(names_a4_after_later_changes(world, &lost), "a4 is not named");
+}
+
+fn add_a4_and_never_start_it() -> (World, Topology) {
+    let mut world = World::founded_as_in_production();
+    world.run(300 * MS);
+    let address = Address { api: "a4:1".into(), peer: "a4:2".into() };
+    world
+        .node(1)
+        .change_machines(&Change::Add { name: "a4".into(), site: Site::A, address })
+        .unwrap();
+    world.run(100 * MS);
+    let topology = Topology::clone(world.node(1).topology());
+    (world, topology)
+}
+
+/// a4's topology names no commit of the lost history. But the ledger has had too few versions to have removed it.
+#[test]
+fn the_status_names_a_machine_of_a_lost_history_that_never_had_a_replica() {
+    let (world, (_, lost)) = (World::founded_as_in_production(), add_a4_and_never_start_it());
+    assert!(names_a4_after_later_changes(world, &lost), "a4 is not named");
+}
+
+#[test]
+fn the_status_names_a_machine_whose_topology_lacks_one_that_had_joined_by_then() {
+    let (mut world, (_, lost)) = (World::founded_as_in_production(), add_a4_and_never_start_it());
+    world.run(300 * MS);
+    world.add("b4", Site::B);
+    world.run(3 * SECOND);
+    assert!(names_a4(world, &lost), "a4 is not named");
 }
 
 #[test]
@@ -1284,18 +1321,18 @@ fn one_source_whose_archive_differs_shows_no_loss() {
 mod known_issues {
     use super::*;
 
-    /// a4 has had no replica, so its topology names no commit of the lost history, and its disk has none.
+    /// The first assertion is the proof: the ledger is shown the same, and has the same, as one that removed a4.
     #[test]
     #[should_panic(expected = "a4 is not named")]
-    fn the_status_names_a_machine_of_a_lost_history_that_never_had_a_replica() {
-        let [mut lost, world] = [(); 2].map(|()| World::founded_as_in_production());
-        lost.run(300 * MS);
-        let address = Address { api: "a4:1".into(), peer: "a4:2".into() };
-        lost.node(1)
-            .change_machines(&Change::Add { name: "a4".into(), site: Site::A, address })
-            .unwrap();
-        lost.run(100 * MS);
-        assert!(names_a4_after_later_changes(world, lost.node(1).topology()), "a4 is not named");
+    fn the_status_names_a_machine_without_replicas_although_the_ledger_could_have_removed_it() {
+        let (mut honest, lost) = add_a4_and_never_start_it();
+        honest.node(1).change_machines(&Change::Remove { name: "a4".into(), since: 1 }).unwrap();
+        replace_b3(&mut honest, 1);
+        let mut world = World::founded_as_in_production();
+        replace_b3(&mut world, 4);
+        assert_eq!(world.node(1).topology(), honest.node(1).topology());
+        assert!(!names_a4(honest, &lost), "a false alarm");
+        assert!(names_a4(world, &lost), "a4 is not named");
     }
 
     /// No leader can say that it lacks a3's topology, because they all start together.
