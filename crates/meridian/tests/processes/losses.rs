@@ -244,10 +244,7 @@ fn the_procedure_for_two_histories_ends_with_a_new_ledger_id() {
 #[test]
 fn a_lone_site_replaces_its_witness_only_once_the_other_site_is_named_as_stopped() {
     let dir = start_lab(2);
-    await_the_usual_voters(&dir);
-    lab(&dir, &["kill b"]);
-    let votes_alone = |partition: &Value| partition["voters"] == json!(["a1", "a2", "a3"]);
-    until(|| ask(&dir, "status")["partitions"].as_array().unwrap().iter().all(votes_alone));
+    lose_site_b(&dir);
     lab(&dir, &["kill witness"]);
     await_a_wait_for(&dir, "contact with the witness");
     let old = dir.cluster().node("witness").unwrap().clone();
@@ -260,15 +257,27 @@ fn a_lone_site_replaces_its_witness_only_once_the_other_site_is_named_as_stopped
     dir.succeed(&format!("{replace} --stopped b1,b2,b3 --cluster lab.json"));
 }
 
-/// A file stands in for the hypervisor's device. Its other fields change all the time.
+/// A file that stands in for the hypervisor's device.
+fn vmclock(dir: &TestDir) -> (std::path::PathBuf, fs::File) {
+    let path = dir.path().join("vmclock");
+    let device = fs::File::create(&path).unwrap();
+    device.write_all_at(&[&b"VCLK"[..], &[0; 21], &[1], &[0; 86]].concat(), 0).unwrap();
+    (path, device)
+}
+
+fn lose_site_b(dir: &TestDir) {
+    await_the_usual_voters(dir);
+    lab(dir, &["kill b"]);
+    let votes_alone = |partition: &Value| partition["voters"] == json!(["a1", "a2", "a3"]);
+    until(|| ask(dir, "status")["partitions"].as_array().unwrap().iter().all(votes_alone));
+}
+
+/// The device's other fields change all the time.
 #[test]
 fn a_node_and_the_witness_stop_once_the_hypervisor_calls_their_machine_a_copy() {
     let dir = start_lab(2);
-    let path = dir.path().join("vmclock");
-    let device = fs::File::create(&path).unwrap();
+    let (path, device) = vmclock(&dir);
     let set = |offset, bytes: &[u8]| device.write_all_at(bytes, offset).unwrap();
-    set(0, &[&b"VCLK"[..], &[0; 108]].concat());
-    set(25, &[1]);
     for (round, node) in [(1, "a2"), (2, "witness")] {
         let is_up = || {
             let status = ask(&dir, "status");
