@@ -126,6 +126,11 @@ pub(crate) struct NodeState {
     pub loss: Option<Loss>,
 }
 
+/// Whether a site holds the grant in this [`LogWrite::node_state`], which begins with it.
+pub fn is_grant_held(node_state: &[u8]) -> bool {
+    postcard::from_bytes(node_state).is_ok_and(|grant: Grant| grant.holder().is_some())
+}
+
 impl NodeState {
     pub fn decode(bytes: Option<&[u8]>) -> Self {
         let (state, rest): (Self, _) = bytes.map(decode_first).unwrap_or_default();

@@ -272,6 +272,26 @@ fn lose_site_b(dir: &TestDir) {
     until(|| ask(dir, "status")["partitions"].as_array().unwrap().iter().all(votes_alone));
 }
 
+#[test]
+fn a_lone_sites_ledger_resumes_after_a_power_loss_that_damages_the_witnesss_last_write() {
+    let dir = start_lab(2);
+    lose_site_b(&dir);
+    assert!(!was_settled(&dir, 1));
+    lab(&dir, &["kill all"]);
+    let log = fs::read_dir(dir.cluster().node("witness").unwrap().data.join("log")).unwrap();
+    let last_sector = |file: std::path::PathBuf| {
+        let number: u32 = file.file_name()?.to_str()?.strip_suffix(".wal")?.parse().ok()?;
+        let is_written = |sector: &[u8]| sector[496..].starts_with(&number.to_le_bytes());
+        Some((number, fs::read(&file).unwrap().chunks(512).rposition(is_written)?, file))
+    };
+    let (_, sector, file) = log.filter_map(|it| last_sector(it.unwrap().path())).max().unwrap();
+    let file = fs::File::options().write(true).open(file).unwrap();
+    file.write_all_at(&[0; 256], sector as u64 * 512 + 256).unwrap();
+    lab(&dir, &["start all"]);
+    assert!(was_settled(&dir, 1));
+    await_the_usual_voters(&dir);
+}
+
 /// The device's other fields change all the time.
 #[test]
 fn a_node_and_the_witness_stop_once_the_hypervisor_calls_their_machine_a_copy() {

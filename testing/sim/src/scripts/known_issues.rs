@@ -127,7 +127,8 @@ fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
     world.expect_refusal_at(B);
 }
 
-/// The same disks could be a site's from before it settled more, and a witness's that has lost the news of that.
+/// Both copies of those writes are lost. The same disks could be a site's from before it settled more, and a witness's
+/// that has lost the news of that.
 fn power_fails_during_a_grant_and_the_witness_loses_its_last_writes(world: &mut World) {
     world.evict(Site::B);
     world.expect_voters(A);

@@ -12,13 +12,13 @@ use std::sync::Arc;
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 use replication::GroupId;
-use replication::disk::{GroupWrite, LogWrite};
+use replication::disk::{GroupWrite, LogWrite, is_grant_held};
 
 use super::manifest::{Manifest, Origin};
 use super::marks::Marker;
 use super::record::{self, Label};
 use super::sector::{self, BODY_LEN, PAGE_LEN, SECTOR_LEN};
-use super::{Log, segment};
+use super::{Log, WITNESS_SEGMENT_LEN_MAX, segment};
 
 /// A buffer that one large write has made longer than this is not kept.
 const BUFFER_LEN_MAX: usize = 8 << 20;
@@ -29,6 +29,8 @@ pub struct Appender {
     /// The number of the last write of any earlier process.
     opened_at: u64,
     marker: Marker,
+    /// Whether the marks get each manifest too.
+    copies_manifests: bool,
     /// `None` until this process has begun a segment.
     open: Option<OpenSegment>,
     /// The number of the segment that was written last, by any process.
@@ -69,6 +71,7 @@ impl Appender {
             opened_at: manifest.serial,
             manifest,
             marker,
+            copies_manifests: false,
             open,
             last_segment,
             kept_from,
@@ -119,8 +122,15 @@ impl Appender {
         let open = self.open.as_mut().expect("a segment has been begun");
         let start = open.used * BODY_LEN;
         open.write(&batch.stream, serial)?;
+        if let Some(state) = &node_state {
+            self.copies_manifests =
+                log.segment_len_max == WITNESS_SEGMENT_LEN_MAX && is_grant_held(state);
+        }
+        let copied = self.copies_manifests.then_some(&self.manifest);
         if begins_segment || node_state.is_some() {
-            self.marker.copy_node_state(serial, node_state.as_deref())?;
+            self.marker.copy_node_state(serial, node_state.as_deref(), copied)?;
+        } else if let Some(manifest) = copied {
+            self.marker.copy_manifest(manifest)?;
         }
         self.marker.note_write(serial)?;
 

@@ -9,6 +9,12 @@
 //! Invariant: a mark is written after its write's fsync, and before that write is reported as done. So
 //! `node-state` has every grant that the node has announced, and a mark that is newer than the log
 //! proves a loss.
+//!
+//! While a site holds the grant, only the witness's positions can show that the site's disks have gone back. So the
+//! witness then adds each write's manifest to `node-state`, and fsyncs that too.
+//!
+//! Invariant: if that manifest is no older than the state before it, no later write was reported as done. The
+//! copying ends only with a new state or a new process, and both write the state with a greater number first.
 
 use std::io;
 use std::path::Path;
@@ -16,6 +22,7 @@ use std::path::Path;
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 
+use super::manifest::Manifest;
 use super::record::{self, Label, Record};
 use crate::error::damage;
 use crate::files::sync_dir;
@@ -28,18 +35,26 @@ pub struct Marks {
     /// The number of the last write that is known to have been completed.
     pub completed: u64,
     node_state: Option<Record>,
+    /// The copy of the last manifest that was reported as done.
+    pub manifest: Option<Record>,
 }
 
 impl Marks {
     pub fn read(dir: &Path) -> io::Result<Self> {
         let read = |name| match fs_err::read(dir.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            read => read.map(|bytes| Record::decode(&bytes)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            read => read,
         };
-        let (copy, last) = (read(NODE_STATE)?, read(LAST_WRITE)?);
-        let completed = copy.iter().chain(&last).map(|it| it.serial).max().unwrap_or(0);
+        let copies = read(NODE_STATE)?;
+        let (copy, last) = (Record::decode(&copies), Record::decode(&read(LAST_WRITE)?));
+        let manifest = record::after_first(&copies).and_then(Record::decode).filter(|it| {
+            it.label == Label::Manifest
+                && copy.as_ref().is_some_and(|copy| it.serial >= copy.serial)
+        });
+        let serials = copy.iter().chain(&last).chain(&manifest).map(|it| it.serial);
+        let completed = serials.max().unwrap_or(0);
         // Until the node first stores its state, the copy has only the number of the write.
-        Ok(Self { completed, node_state: copy.filter(|it| !it.payload.is_empty()) })
+        Ok(Self { completed, manifest, node_state: copy.filter(|it| !it.payload.is_empty()) })
     }
 
     pub fn has_node_state(&self) -> bool {
@@ -64,29 +79,46 @@ impl Marks {
 pub struct Marker {
     node_state: File,
     last_write: File,
+    /// Where the state that this process has last copied ends.
+    state_len: u64,
 }
 
 impl Marker {
     pub fn open(dir: &Path) -> io::Result<Self> {
         let open =
             |name| File::options().write(true).create(true).truncate(false).open(dir.join(name));
-        let marker = Self { node_state: open(NODE_STATE)?, last_write: open(LAST_WRITE)? };
+        let marker =
+            Self { node_state: open(NODE_STATE)?, last_write: open(LAST_WRITE)?, state_len: 0 };
         sync_dir(dir).map(|()| marker)
     }
 
     /// Overwrites the copy in place. If that is torn, the log has the state.
-    pub fn copy_node_state(&self, serial: u64, state: Option<&[u8]>) -> io::Result<()> {
-        write(&self.node_state, serial, state.unwrap_or_default())?;
+    pub fn copy_node_state(
+        &mut self,
+        serial: u64,
+        state: Option<&[u8]>,
+        manifest: Option<&Manifest>,
+    ) -> io::Result<()> {
+        self.state_len = write(&self.node_state, serial, state.unwrap_or_default())?;
+        manifest.map_or_else(|| self.node_state.sync_data(), |it| self.copy_manifest(it))
+    }
+
+    /// This process must have copied the state before.
+    pub fn copy_manifest(&self, manifest: &Manifest) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        manifest.push_to(&mut bytes);
+        self.node_state.write_all_at(&bytes, self.state_len)?;
         self.node_state.sync_data()
     }
 
     pub fn note_write(&self, serial: u64) -> io::Result<()> {
-        write(&self.last_write, serial, &[])
+        write(&self.last_write, serial, &[]).map(drop)
     }
 }
 
-fn write(file: &File, serial: u64, state: &[u8]) -> io::Result<()> {
+/// Returns the record's length.
+fn write(file: &File, serial: u64, state: &[u8]) -> io::Result<u64> {
     let mut bytes = Vec::new();
     record::push(&mut bytes, serial, Label::NodeState, &[state]);
-    file.write_all_at(&bytes, 0)
+    file.write_all_at(&bytes, 0).map(|()| bytes.len() as u64)
 }

@@ -106,13 +106,18 @@ pub fn search(bytes: &[u8]) -> Result<Vec<Found>, UnknownFormat> {
     Ok(found)
 }
 
+/// The bytes after the first record, if that is intact.
+pub fn after_first(bytes: &[u8]) -> Option<&[u8]> {
+    intact(bytes).map(|(_, masked)| &bytes[HEADER_LEN + MASK_LEN + masked.len()..])
+}
+
 /// Whether these bytes could be the beginning of a write: intact records, and then perhaps part of one more.
 ///
 /// A bit that flips in memory, after a record got its checksum and before its sector did, leaves valid sectors.
 /// If it is in the manifest, only this tells the complete write from a torn one.
 pub fn could_be_torn(mut bytes: &[u8]) -> bool {
-    while let Some((_, masked)) = intact(bytes) {
-        bytes = &bytes[HEADER_LEN + MASK_LEN + masked.len()..];
+    while let Some(rest) = after_first(bytes) {
+        bytes = rest;
     }
     let Some((header, body)) = bytes.split_first_chunk::<HEADER_LEN>() else {
         return MAGIC.starts_with(&bytes[..bytes.len().min(MAGIC.len())]);

@@ -35,6 +35,8 @@ pub struct Scan {
     /// No write, even a torn one, had a greater number.
     pub serial_max: u64,
     pub was_truncated: bool,
+    /// Whether the marks had a copy of all that the segments have lost. They may then have the only one.
+    pub is_mended: bool,
 }
 
 /// What one segment holds.
@@ -102,6 +104,16 @@ impl Scan {
         if was_truncated && newest.is_none() && !all.iter().all(|it| it.is_unused) {
             return Err(damage("none of the log's writes can be read"));
         }
+        let copy = marks.manifest.as_ref().filter(|it| {
+            was_truncated
+                && newest.is_some()
+                && it.serial == completed
+                && it.serial + 1 >= manifest.serial
+        });
+        let (is_mended, was_truncated) = (copy.is_some(), was_truncated && copy.is_none());
+        if let Some(copy) = copy.filter(|it| it.serial > manifest.serial) {
+            manifest = Manifest::decode(copy)?;
+        }
         // A witness that admits a loss still vouches for its grant, but the lost writes may have had a later one.
         let is_witness = manifest.groups.values().all(|it| it.indexes == (0..0));
         if was_truncated && is_witness && manifest.node_state.is_some() && !marks.has_node_state() {
@@ -118,7 +130,7 @@ impl Scan {
             manifest.note_truncation();
         }
         let contents = Contents { manifest, node_state, segments };
-        Ok(Self { contents, unused, last_segment, serial_max, was_truncated })
+        Ok(Self { contents, unused, last_segment, serial_max, was_truncated, is_mended })
     }
 }
 
