@@ -27,7 +27,7 @@ Runs with no machine in common cannot learn of each other. Each sees exactly wha
 So did `a_recovery_that_loses_one_survivor_to_another_run_converts_nothing`, on real processes. `a_recovery_that_fails_while_it_stores_the_plan_is_finished_by_the_next_run` interrupts the new step.
 Two tests that act just before a plan is stored now name the new step, and demand what they did before.
 
-`of_two_runs_with_no_survivor_in_common_only_one_converts_any` is expected to fail.
+`two_runs_that_reach_no_machine_in_common_cannot_learn_of_each_other` is expected to fail.
 
 ## Cost
 A recovery takes two more rounds of commands, and writes its plan twice. We did not measure that. The losing run's machines may have stored its plan, and must then be emptied to rejoin, as they had to be before.

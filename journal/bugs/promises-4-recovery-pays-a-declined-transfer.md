@@ -55,3 +55,7 @@ committed entry, even if its disk is old. Those of a false witness could move th
 
 A third model ran the case in which the witness is down at the change of leader, and the one replica of the other site that heard of it is lost too. The recovery paid the transfer in 8 of 8 runs of
 `recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down`, which passes since decision 145. By reading, a false witness can hold a new leader back or let it go early, and neither outlasts its replacement.
+
+## Why the senders must be trusted
+The two histories under *Fix* leave the same disks. If the sender says the same in both, or nothing, the recovery has the same inputs, so it either pays the declined transfer or drops the settled one.
+`a_recovery_pays_no_declined_transfer_although_its_sender_does_not_answer` shows that on real processes, and is expected to fail. The [first attempt](../experiments/withholding/README.md) made the other choice.

@@ -1,6 +1,6 @@
 # replication-2: The ledger resumed as `normal` although a quorum of its disks was plainly empty
 
-**Status:** Fixed.
+**Status:** Fixed for disks that are empty or seen to be old. For the rest, which is fault A, [no fix is possible](#why-old-disks-can-pass).
 
 **Found by:** The reviewing models of `eb8aab4`.
 
@@ -34,3 +34,10 @@ Availability: if a quorum's disks are really gone, the ledger waits for `meridia
 ## Review
 A second model found by reading, and showed with two scripts, that partitions still went on beside a waiting one, even with three machines a site:
 see [replication-7](replication-7-a-partition-went-on-beside-a-waiting-one.md). Before that change, 1,500 fresh random seeds passed with three machines a site, and 198 with six.
+
+## Why old disks can pass
+1. The power fails at T, and every machine starts again.
+2. The same, and a transfer then settles. The power fails again, and every machine starts on a copy of its disk from T.
+
+Let both last starts be at the same time. Every node then has the same disk, clock and packets in both, so it does the same. In the first the ledger must resume with no operator, so in the second it resumes without the transfer.
+Any further record that a node kept would be one more disk that can go back. `a_ledger_whose_every_disk_has_gone_back_does_not_resume_without_a_transfer` runs both on real processes, and is expected to fail.

@@ -1,6 +1,6 @@
 # replication-61: A site on disks from when it served alone served again, if the witness had missed the release or lost its disk
 
-**Status:** Fixed, but for the three cases in the last section.
+**Status:** Fixed, but for [three cases](#why-those-three-stay).
 
 **Found by:** A testing model of the core, on real processes.
 
@@ -52,3 +52,15 @@ The poll now waits for every replica of the silent site, unless the witness has 
 `site_gets_back_its_old_disks_and_meets_only_an_old_machine_of_the_other`, the same with `a_damaged_machine`, and `two_voters_go_back_and_the_third_has_run_on_and_missed_everything` cover it.
 
 The cost is that all of the absent site must start, or be given up. [Decision 340](../decisions/340-after-a-full-stop-wait-for-whoever-may-know-more.md) has the three cases that remain.
+
+## Why those three stay
+In each, what site A and the witness have and hear is the same as in a harmless history in which they must serve.
+
+| Site A's disks go back to T, and | The harmless history |
+|---|---|
+| The witness has run on, cut off since T, and site B is silent | Site B is dead. Site A loses power at T, and starts again |
+| Every machine of site B has missed or lost what followed | Nothing followed T, and everything lost power |
+| The witness's do too, and T is just after a recovery | The first start after that recovery |
+
+The first and the last could be made to wait for an operator, but one who has the same evidence could only confirm them. `lone_site_goes_back_beside_a_witness_that_has_missed_everything` is the first, and is expected to fail.
+The test of [replication-2](replication-2-a-quorum-of-empty-disks.md#why-old-disks-can-pass) stands for the others, in which every disk that had the transfer has gone back.

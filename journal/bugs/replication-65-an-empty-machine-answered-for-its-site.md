@@ -13,7 +13,7 @@ Any status from the silent site counted as its answer.
 
 ## Fix
 An empty replica counts only once all the site's replicas of that partition have reported. Never counting it would force a second recovery on a site that restarts before the lost one has been installed again.
-If all of site B is empty and site A is old, no disk has the transfers, which is outside the fault model.
+If all of site B is empty and site A is old, no disk has the transfers, which is fault A.
 
 ## Tests
 `site_gets_back_its_old_disks_and_meets_only_an_empty_machine_of_the_other` lost a commit in 8 of 8 runs without the fix, and in none with it.

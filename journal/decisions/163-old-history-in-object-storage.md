@@ -37,7 +37,7 @@ A group has 1,000 segments, which bounds a listing and a folder.
 | The position alone | No catalogue | A recovery or a restore may continue the archive differently, and would meet the old ledger's objects |
 | **The position and the ledger ID** | No catalogue, and every fork has a new ID | A reader needs a list of ledgers, with one item for each recovery |
 
-One ledger ID can have two histories only outside the fault model, such as after all disks are rolled back. An upload therefore reads every store before it writes
+One ledger ID can have two histories only after faults A, B or E, such as after all disks are rolled back. An upload therefore reads every store before it writes
 to any. If some block there is authentic and differs from ours, it reports a *conflict*, and writes nothing. The way out is `meridian recover`, which gives a new ID.
 
 ## The format

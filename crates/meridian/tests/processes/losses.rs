@@ -286,7 +286,7 @@ fn a_lone_sites_ledger_resumes_after_a_power_loss_that_damages_the_witnesss_last
     };
     let (_, sector, file) = log.filter_map(|it| last_sector(it.unwrap().path())).max().unwrap();
     let file = fs::File::options().write(true).open(file).unwrap();
-    file.write_all_at(&[0; 256], sector as u64 * 512 + 256).unwrap();
+    file.write_all_at(&[0; 256], sector as u64 * 512).unwrap();
     lab(&dir, &["start all"]);
     assert!(was_settled(&dir, 1));
     await_the_usual_voters(&dir);
@@ -550,6 +550,31 @@ fn an_unanswered_opening_does_not_take_the_number_that_a_lost_site_gave_to_anoth
 
 mod known_issues {
     use super::*;
+
+    /// The second start has the very disks of the first, after which the ledger had to resume.
+    #[test]
+    #[should_panic(expected = "the ledger has resumed without the transfer")]
+    fn a_ledger_whose_every_disk_has_gone_back_does_not_resume_without_a_transfer() {
+        let dir = start_lab(1);
+        lab(&dir, &["kill all"]);
+        let [nodes, earlier] = ["nodes", "earlier"].map(|it| dir.path().join(it));
+        assert!(Command::new("cp").arg("-a").args([&nodes, &earlier]).status().unwrap().success());
+        lab(&dir, &["up"]);
+        assert!(!was_settled(&dir, 1));
+        lab(&dir, &["kill all"]);
+        fs::remove_dir_all(&nodes).and_then(|()| fs::rename(earlier, nodes)).unwrap();
+        lab(&dir, &["start all"]);
+        let answer = pay(&dir, 1, [1, 2], 10);
+        assert!(answer["replayed"] != false, "the ledger has resumed without the transfer");
+    }
+
+    #[test]
+    #[should_panic(expected = "the recovery has paid a declined transfer")]
+    fn a_recovery_pays_no_declined_transfer_although_its_sender_does_not_answer() {
+        let dir = lose_the_only_record_of_a_decline("");
+        dir.succeed(&format!("{WITHOUT_B} --keep-unanswered"));
+        assert_eq!(balance(&dir, 4), 1_000, "the recovery has paid a declined transfer");
+    }
 
     #[test]
     #[should_panic(expected = "the restore hides the loss")]

@@ -40,6 +40,7 @@ macro_rules! known_issues {
 
 known_issues![
     power_fails_during_a_grant_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
+    lone_site_goes_back_beside_a_witness_that_has_missed_everything => "without the committed entry",
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
@@ -133,6 +134,24 @@ fn power_fails_during_a_grant_and_the_witness_loses_its_last_writes(world: &mut 
     world.evict(Site::B);
     world.expect_voters(A);
     power_fails_and_the_witness_loses_its_last_writes(world);
+}
+
+/// To site A and the witness, this is a power loss of the only site, after which it must serve.
+fn lone_site_goes_back_beside_a_witness_that_has_missed_everything(world: &mut World) {
+    super::degraded::lose_site_b(world);
+    world.stop_load();
+    world.wait(300..=320);
+    world.cut(DATA, W);
+    world.wait(100..=120);
+    world.back_up();
+    world.start(B);
+    world.pay_until_settled(A1);
+    world.cut(A, B);
+    (A & world.setup.nodes).iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
+    world.wait(200..=300);
+    world.reconnect(A, W);
+    world.start(A);
+    world.expect_refusal_at(A);
 }
 
 /// The same disks could be site B's from before it served alone.

@@ -1352,14 +1352,12 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "a3 has lost its log")]
     fn few_lost_commits_are_kept_although_their_replica_has_moved_while_it_ran_on_another_disk() {
-        let mut world = revert_the_others_and_go_far_beyond_with(1, |world| {
-            world.add_a4();
-            world.kill(&[3]);
-            world.run(3 * SECOND);
-            world.start(&[3]);
-            grow_the_logs(world, 6);
-            assert!(!world.node(3).holds_group(GroupId(0)));
-        });
+        let mut world = revert_the_others_and_go_far_beyond_with(1, |it| grow_the_logs(it, 6));
+        world.add_a4();
+        world.run(3 * SECOND);
+        assert!(!world.node(1).topology().group_config(GroupId(0)).data().has(NodeId(3)));
+        // a4 may be handed a checkpoint of a3's, whose payloads are not counted.
+        world.machine(8).disk.given_up = true;
         world.contradicting = OTHERS.into();
         let before = world.machine(3).disk.logs[&GroupId(0)].1.last().cloned();
         world.start(&[3]);
