@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use config::{Cluster, Node, Presence};
 use lab::{Lab, Target};
+use ledger::Rules;
 use recovery::{Folder, Folders, Step};
 use serde::{Deserialize, Serialize};
 use server::{Service, Survivor};
@@ -49,6 +50,9 @@ impl std::error::Error for FailedThere {}
 #[derive(Deserialize, Serialize)]
 struct Request {
     release: String,
+    /// The newest rules that the command knows. Earlier programs leave it out.
+    #[serde(default)]
+    rules: u8,
     /// The machine that the step is meant for, and its cluster's CA certificate, which
     /// distinguishes it from a machine with the same name in another cluster.
     name: String,
@@ -173,7 +177,8 @@ fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Re
         + " meridian recover-step --json";
     let (name, release) = (node.name.clone(), release());
     let (since, authority) = (node.since, authority(cluster)?);
-    let request = Request { release, name, since, authority, step: step.clone() };
+    let request =
+        Request { release, rules: Rules::NEWEST.get(), name, since, authority, step: step.clone() };
     let mut command = Command::new("sh");
     command.args(["-c", &line]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().with_context(|| format!("cannot run `{line}`"))?;
@@ -202,6 +207,15 @@ fn release() -> String {
     format!("{} for data format {}", service::RELEASE, store::FORMAT)
 }
 
+/// The command makes the plan, so it must understand all that this machine may have logged. A later one does.
+fn ensure_knows_the_rules(request: &Request) -> Result<()> {
+    ensure!(
+        request.rules >= Rules::NEWEST.get(),
+        "this machine has a later release than the command; upgrade the host on which you run that"
+    );
+    Ok(())
+}
+
 pub fn authority(cluster: &Cluster) -> Result<String> {
     std::fs::read_to_string(&cluster.ca)
         .with_context(|| format!("cannot read {}", cluster.ca.display()))
@@ -228,6 +242,7 @@ pub fn run_step(args: StepArgs) -> Result<Report> {
         "the request is incomplete, or comes from another release; run the same release \
          everywhere",
     )?;
+    ensure_knows_the_rules(&request)?;
     let (cluster, name) = (&Cluster::load(&args.cluster)?, &request.name);
     ensure!(
         request.release == release(),
@@ -263,5 +278,23 @@ impl Service for StepArgs {
 
     fn start(&self) -> Result<()> {
         self.systemctl("start")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_survivor_refuses_a_command_that_may_not_know_its_rules() {
+        let mut request = serde_json::json!({ "release": release(), "name": "b1", "since": 0, "authority": "", "step": Step::Inspect });
+        let check = |request: &serde_json::Value| {
+            ensure_knows_the_rules(&Request::deserialize(request).unwrap())
+        };
+        assert!(check(&request).is_err());
+        for rules in 1..=Rules::NEWEST.get() + 1 {
+            request["rules"] = rules.into();
+            assert_eq!(check(&request).is_ok(), rules >= Rules::NEWEST.get());
+        }
     }
 }
