@@ -23,3 +23,6 @@ Each change of leader leaves another gap, and so keeps another fallback until th
 | Let the next leader's finding cover the gap | It would have to know its predecessor's last finding, so findings would have to be logged. That is a new kind of entry, and was not built |
 
 **Test.** `site_that_stays_behind_while_leaders_change_keeps_few_fallbacks`, which is expected to fail.
+
+**An attempt** that needs no new entry [joined the findings across each gap](../experiments/lost-histories/README.md). The script passed. But an epoch could then be recoverable for one machine and given up by another,
+so the loss of the serving site could take transfers that both had saved. We keep the disk's cost instead.

@@ -64,3 +64,11 @@ After the adoption the histories are compared, and [the finding is stored](../de
 ## A learner's log
 That gap is closed without the number. What a `Vacated` ensures is that no commit relies on the log any more, and the leader can check that directly: it confirms a former log only once a wide quorum of the other replicas has its last commit.
 `a_learner_keeps_a_log_that_a_lost_move_takes_from_it_while_a_commit_relies_on_it` covers it. It was not run on real processes.
+
+## Why refusing the topology would not end the wait
+[Another attempt](../experiments/lost-histories/README.md) put the adoption off, so that a leader could be elected first, and failed. After a full stop, [no poll ends without a3](../decisions/340-after-a-full-stop-wait-for-whoever-may-know-more.md). There are only two cases:
+
+1. The others do not hear a3, and so wait for it.
+2. They hear it, and find two histories of which neither serves. Each may hold transfers that the other lacks, so they wait for an operator, and only a recovery ends that finding.
+
+So this start needs an operator whichever topology is kept.
