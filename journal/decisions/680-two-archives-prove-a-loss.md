@@ -27,3 +27,7 @@ So there are two proofs: the last confirmed bytes differ, or a checkpoint of a l
 | The source is behind | Its epoch is earlier |
 
 A replica that is itself wrong under valid checksums, in its last 168 bytes, is named although nothing is lost. It could not catch up before either.
+
+## What we had missed
+The leader may be the only peer whose checkpoint is late enough. The test on real processes failed once that way, because no second source was ever asked. After one contradiction, any checkpoint beyond the replica's log now serves.
+If that agrees, it is installed like any other that a leader's log no longer continues, and the next fetch follows.

@@ -45,7 +45,7 @@ pub struct CatchUp {
     pub unreadable: Option<u64>,
     /// The sources that have been asked since the last success.
     tried: NodeSet,
-    /// The sources whose archives have contradicted this replica's.
+    /// The sources whose archives have contradicted this replica's since then.
     contradicted_by: NodeSet,
     retry_at: Time,
     /// Sampled log indexes, each with the total bytes that had been appended up to it.
@@ -217,6 +217,10 @@ impl Replica {
             Some(_) => self.group_config.data().those(|node| !cluster.disk_of(node).hung),
             None => self.group_config.data() & cluster.listening(self.group),
         };
+        // Only the source that has contradicted this replica may have such a checkpoint, and a second must be asked.
+        let is_in_doubt =
+            !self.catch_up.contradicted_by.is_empty() && self.storage.stranded.is_none();
+        let needs = if is_in_doubt { needs.min(self.log().last().index + 1) } else { needs };
         let sources = cluster.live_statuses(peers.without(self.me), self.group);
         let (source, status) = sources
             .filter(|(_, status)| status.checkpoint >= needs)
@@ -244,6 +248,7 @@ impl Replica {
     /// reached it. This replica may have acknowledged the entries after that point, and discarding
     /// them could lose a commit.
     pub fn checkpoint_fetched(&mut self, cluster: &mut ClusterView, applied: Applied) -> bool {
+        self.catch_up.contradicted_by = NodeSet::EMPTY;
         if self.storage.stranded.is_some() {
             self.start_again(cluster, applied);
             return true;

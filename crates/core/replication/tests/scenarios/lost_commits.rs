@@ -1309,6 +1309,18 @@ fn few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk()
 }
 
 #[test]
+fn a_second_archive_is_asked_although_only_the_leader_has_a_late_enough_checkpoint() {
+    let mut world = revert_the_others_and_go_far_beyond_with(1, |it| grow_the_logs(it, 6));
+    let earlier = [2, 4, 5, 6].map(|node| (node, world.machine(node).disk.checkpoints.clone()));
+    grow_the_logs(&mut world, 2);
+    world.checkpointing = false;
+    earlier.into_iter().for_each(|(node, kept)| world.machine(node).disk.checkpoints = kept);
+    restart_the_others(&mut world);
+    world.contradicting = OTHERS.into();
+    assert_a3_is_named_when_it_starts(&mut world);
+}
+
+#[test]
 fn one_source_whose_archive_differs_shows_no_loss() {
     let mut world = revert_the_others_and_go_far_beyond_with(0, |it| grow_the_logs(it, 6));
     world.contradicting = vec![2];
