@@ -7,6 +7,7 @@
 use replication::Site;
 
 use super::corruptions::expect_no_wrong_balance;
+use super::degraded::lose_site_b;
 use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, take_snapshots_after,
 };
@@ -85,9 +86,16 @@ fn site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms(world: &mut World) 
     world.expect_eviction(Some(site), "to write faster", ms(200));
 }
 
-/// Without a generation counter they wait for site B, as if they had been reverted.
+/// Each has lost time against a peer, so they all begin again. They then wait for site B, as if their
+/// disks could be old.
 fn only_site_and_the_witness_freeze_in_turn(world: &mut World) {
-    super::lost_time::freeze_the_only_site_and_the_witness_in_turn(world);
+    lose_site_b(world);
+    for frozen in [(A | W) - A1, A1] {
+        world.pause(frozen, ms(1500));
+        world.run(ms(1490));
+    }
+    world.wait_about_a_second();
+    world.expect_service();
 }
 
 /// It stands for any corruption that every check on one machine misses. A read asks no second machine.

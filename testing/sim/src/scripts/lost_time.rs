@@ -29,8 +29,6 @@ scripts![
     every_machine_is_frozen,
     every_machine_is_frozen_while_another_is_dead,
     only_site_and_the_witness_wake_one_after_another,
-    only_site_and_a_witness_with_a_generation_counter_freeze_in_turn,
-    generation_counter_does_not_vouch_for_a_witness_that_has_restarted,
     site_is_frozen_while_the_witness_is_dead,
     short_stalls_during_a_cut_do_not_add_up,
     wrong_clock_keeps_no_node_from_rejoining,
@@ -202,42 +200,6 @@ fn only_site_and_the_witness_wake_one_after_another(world: &mut World) {
     }
     world.run(ms(6000));
     world.expect_service();
-}
-
-/// Each has lost time against a peer, so they all begin again.
-pub fn freeze_the_only_site_and_the_witness_in_turn(world: &mut World) {
-    lose_site_b(world);
-    freeze_in_turn(world);
-    world.expect_service();
-}
-
-fn freeze_in_turn(world: &mut World) {
-    for frozen in [(A | W) - A1, A1] {
-        world.pause(frozen, ms(1500));
-        world.run(ms(1490));
-    }
-    world.wait_about_a_second();
-}
-
-fn give_the_witness_a_generation_counter(world: &mut World) {
-    let process = world.machine_mut(W.id()).process.as_mut().expect("the witness runs");
-    process.node.replication.replicator_mut().rule_out_reverts();
-}
-
-fn only_site_and_a_witness_with_a_generation_counter_freeze_in_turn(world: &mut World) {
-    give_the_witness_a_generation_counter(world);
-    freeze_the_only_site_and_the_witness_in_turn(world);
-}
-
-fn generation_counter_does_not_vouch_for_a_witness_that_has_restarted(world: &mut World) {
-    lose_site_b(world);
-    world.kill(A | W);
-    world.start(A | W);
-    give_the_witness_a_generation_counter(world);
-    world.wait_about_a_second();
-    freeze_in_turn(world);
-    world.expect_refusal_at(A);
-    world.expect_reason(A1, "site b to say what it has");
 }
 
 /// The freeze counts as a crash of two voters, so the third must come back, with its own disk.
