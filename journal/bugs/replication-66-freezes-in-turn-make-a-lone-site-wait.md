@@ -1,6 +1,6 @@
 # replication-66: Freezes in turn make a lone site wait for the dead one
 
-**Status:** Fixed if the witness's hypervisor has a generation counter. Otherwise no fix is possible. Nothing is lost, and the status gives the reason and the way out.
+**Status:** Open. Nothing is lost, and the status gives the reason and the way out.
 
 **Found by:** A model's review, in the simulator.
 
@@ -24,13 +24,13 @@ From then on the four have the same memory, disks and packets. Serving in the fi
 Wall clocks can go back with a snapshot, so only a hypervisor's counter could tell them apart.
 The ledger does take this risk when all four freeze together, because no machine then sees lost time.
 
-## Fix with a generation counter
-A witness that [watches the counter](../decisions/407-ask-the-hypervisor-about-clones.md) exits in the second history, and its next start waits for site B. So one that is still running is in the first, and may remember that it had rejoined.
+## A generation counter does not help
+We [let a witness that watches the counter](../experiments/lost-histories/README.md) remember that it had rejoined. That ended the wait, also on real processes with a file in the device's place, and we argued that it was safe.
 
-That is safe because it has forgotten nothing. It is a witness that has run throughout, whose packets were late, and that one has always let a lone site resume after a power loss. Its position and the commits that it has heard of still hold back old disks.
+A model acting as a tester then lost transfers with it, in 3 of 3 runs. The counter shows that the witness has forgotten nothing, but not that it has *missed* nothing. While it was frozen, site A served on by contact with site B.
+Both sites then crashed, and site A started on disks from before the freeze, and served at once. Without the change it waits for site B, so we undid it. Not beginning again at all would do the same.
 
-We had meant to let no process with a counter begin again. That would drop every check on lost time on the word of a device that we have never tried. This way they all still begin again, and a counter that wrongly stays unchanged matters only if the whole site is reverted too.
+Left to try is the exception only while the site's replicas are the very processes that the witness knew, and have counters too.
 
 ## Tests
-`only_site_and_a_witness_with_a_generation_counter_freeze_in_turn` has the same steps as `only_site_and_the_witness_freeze_in_turn`, which has no counter and is expected to fail.
-`generation_counter_does_not_vouch_for_a_witness_that_has_restarted` demands the wait that guards transfers. No real hypervisor was tried.
+`only_site_and_the_witness_freeze_in_turn` is expected to fail.

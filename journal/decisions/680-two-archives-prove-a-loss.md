@@ -31,3 +31,5 @@ A replica that is itself wrong under valid checksums, in its last 168 bytes, is 
 ## What we had missed
 The leader may be the only peer whose checkpoint is late enough. The test on real processes failed once that way, because no second source was ever asked. After one contradiction, any checkpoint beyond the replica's log now serves.
 If that agrees, it is installed like any other that a leader's log no longer continues, and the next fetch follows.
+Until a second peer has such a checkpoint, the replica waits unnamed, and keeps its disk.
+The simulator's disks never report a contradiction, so no seed looks for a false alarm here.

@@ -163,20 +163,16 @@ fn a_node_is_named_if_only_its_archive_shows_the_lost_transfer() {
     fs::write(old.join(segment), &forged.bytes).unwrap();
 
     lab(&dir, &["up"]);
-    let checkpoints =
-        || {
-            let cluster = dir.cluster();
-            let files =
-                cluster.data_nodes().map(|it| fs::read_dir(it.data.join("checkpoints")).unwrap());
-            Vec::from_iter(files.map(|it| {
-                it.flatten().flat_map(|it| it.metadata()).map(|it| it.len()).sum::<u64>()
-            }))
-        };
+    // A draft does not count, since its node keeps the log until it is complete.
+    let has_new_checkpoint = |node: &config::Node| {
+        let files = ["0", "0.1"].map(|name| node.data.join("checkpoints").join(name));
+        files.iter().flat_map(fs::metadata).any(|it| it.len() > 1 << 20)
+    };
     let rows = String::from_iter((100..2_000_000).map(|account| format!("{account},7,5,0\n")));
     let accounts = format!("account,member,opening_balance,overdraft_limit\n{rows}");
     fs::write(dir.path().join("more.csv"), accounts).unwrap();
     dir.succeed("accounts import more.csv --cluster lab.json");
-    until(|| checkpoints().iter().all(|&len| len > 1 << 20));
+    until(|| dir.cluster().data_nodes().all(has_new_checkpoint));
     dir.succeed("verify --cluster lab.json --wait 60");
     lab(&dir, &["kill all"]);
     fs::remove_dir_all(&data).and_then(|()| fs::rename(old, &data)).unwrap();
