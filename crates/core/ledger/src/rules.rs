@@ -31,7 +31,8 @@ impl Rules {
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
-    pub const NEWEST: Self = Self::V6;
+    pub const V7: Self = Self(7);
+    pub const NEWEST: Self = Self::V7;
 
     /// The rules that bring holds, references, deadlines, linked legs and returns, and the calls with
     /// which a member and the house run their day.

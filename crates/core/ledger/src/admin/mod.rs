@@ -182,10 +182,7 @@ impl Partition {
                 Command::Upgrade(upgrade) => upgrades.push(*upgrade),
                 Command::Uploaded(uploaded) => self.note_upload(*uploaded),
                 Command::BlockOwn(origin, request) => events.push(self.block_own(origin, request)),
-                Command::RenewOwn(origin, request) => {
-                    let change = self.renew_own_block(request);
-                    events.push(Event::ChangedOwn(origin, change, Some(request.revision)));
-                }
+                Command::RenewOwn(origin, request) => events.push(self.renew_own(origin, request)),
                 Command::Note(origin, note, absent_below) if oversees => {
                     events.push(self.write_note(origin, *note, absent_below));
                 }
@@ -292,10 +289,25 @@ impl Partition {
 
     fn block_own(&mut self, origin: CallRef, request: OwnBlock) -> Event {
         let change = self.set_own_block(request);
-        let act = if request.revision % 2 == 1 { OwnAct::Block } else { OwnAct::Unblock };
-        let action = AuditAction::ChangedOwn(act, request.member, request.account);
-        self.mandates.report(origin, || (change == OwnChange::Made).then_some(action));
+        if change == OwnChange::Made {
+            self.report_own_block(origin, request);
+        }
         Event::ChangedOwn(origin, change, Some(request.revision))
+    }
+
+    fn renew_own(&mut self, origin: CallRef, request: OwnBlock) -> Event {
+        let before = self.block_revision(request.account);
+        let change = self.renew_own_block(request);
+        if self.rules() >= Rules::V7 && self.block_revision(request.account) != before {
+            self.report_own_block(origin, request);
+        }
+        Event::ChangedOwn(origin, change, Some(request.revision))
+    }
+
+    fn report_own_block(&mut self, origin: CallRef, request: OwnBlock) {
+        let act = if request.revision % 2 == 1 { OwnAct::Block } else { OwnAct::Unblock };
+        self.mandates
+            .report(origin, || Some(AuditAction::ChangedOwn(act, request.member, request.account)));
     }
 
     /// A batch that would open nothing needs no approval, so a late retry still gets its answer.

@@ -109,12 +109,16 @@ impl Partition {
         } else if self.accounts.get(account).is_none_or(|row| row.member != member) {
             return self.why_not_own(account);
         }
+        let is_closed = self.rules() >= Rules::V7
+            && self.accounts.get(account).is_some_and(|row| row.status == AccountStatus::Closed);
         let blocks = &mut self.state.payments.blocks;
         let last = blocks.accounts.get(&account).copied().unwrap_or_default();
         if revision == last.revision {
             OwnChange::AlreadyMade
         } else if revision.checked_sub(2) != Some(last.revision) {
             OwnChange::Stale(last.revision)
+        } else if is_closed {
+            OwnChange::AccountClosed
         } else if blocks.set(member, account, Block { revision, ..last }) {
             OwnChange::AlreadyMade
         } else {

@@ -18,6 +18,7 @@ mod random;
 mod receipts;
 mod replica;
 mod rules_5;
+mod rules_7;
 mod times;
 mod transfers;
 mod upgrades;

@@ -35,7 +35,11 @@ impl Bank {
         openings.iter().map(|it| it.account.get()).collect()
     }
 
-    fn own_changes(&mut self, partition: PartitionId, commands: Vec<Command>) -> Vec<OwnChange> {
+    pub fn own_changes(
+        &mut self,
+        partition: PartitionId,
+        commands: Vec<Command>,
+    ) -> Vec<OwnChange> {
         let before = self.replica(partition).events.len();
         commands.into_iter().for_each(|command| self.queue(partition, command));
         self.run_epoch();
