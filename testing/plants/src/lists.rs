@@ -39,6 +39,8 @@ pub struct Plant {
     pub harmless: bool,
     #[serde(default)]
     pub endless: bool,
+    #[serde(default)]
+    pub bare: bool,
     pub script: Option<String>,
     pub test: Option<String>,
 }

@@ -30,7 +30,7 @@ pub fn run(lists: &Lists, args: &Args) -> anyhow::Result<bool> {
     let plants: Vec<_> =
         lists.plants.iter().enumerate().filter(|(_, plant)| is_chosen(plant)).collect();
     if let Some(seed) = args.seed {
-        return print_trace(plants[0].0, args.script.as_deref(), seed);
+        return print_trace(plants[0], args.script.as_deref(), seed);
     }
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build_global()?;
     // A run reports its own panic, and some plants cause hundreds.
@@ -87,7 +87,7 @@ fn try_named_tests(
 ) -> anyhow::Result<bool> {
     let mut results = Vec::new();
     if let Some(script) = &plant.script {
-        let plan = plan(Some(script))?;
+        let plan = plan(plant, Some(script))?;
         let [without, with] =
             [None, Some(number)].map(|plant| simulate(plant, &plan, SCRIPT_SEEDS));
         println!("    script {script}: {}", describe(&with));
@@ -181,17 +181,22 @@ fn describe(runs: &[Run]) -> String {
     format!("{failed} of {} runs fail{}", runs.len(), examples.collect::<String>())
 }
 
-fn print_trace(plant: usize, script: Option<&str>, seed: u64) -> anyhow::Result<bool> {
-    switch::select(Some(plant));
-    let outcome = plan(script)?.run(seed, Detail::Events);
+fn print_trace(
+    (number, plant): (usize, &Plant),
+    script: Option<&str>,
+    seed: u64,
+) -> anyhow::Result<bool> {
+    switch::select(Some(number));
+    let outcome = plan(plant, script)?.run(seed, Detail::Events);
     let verdict =
         outcome.failure.as_ref().map_or("Every check passed.".to_owned(), ToString::to_string);
     println!("{}\n{verdict}", outcome.trace.join("\n"));
     Ok(outcome.failure.is_none())
 }
 
-fn plan(script: Option<&str>) -> anyhow::Result<Plan> {
+fn plan(plant: &Plant, script: Option<&str>) -> anyhow::Result<Plan> {
     let named =
         |name| Script::named(name).with_context(|| format!("there is no script called {name}"));
-    Ok(Plan { script: script.map(named).transpose()?, ..Plan::default() })
+    let bare_majorities = plant.bare && script.is_some();
+    Ok(Plan { script: script.map(named).transpose()?, bare_majorities, ..Plan::default() })
 }
