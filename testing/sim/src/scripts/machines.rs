@@ -2,7 +2,7 @@
 //! keeps running, operators who race each other, and faults while a replica is moving.
 
 use replication::{Change, ChangeRefused, Site};
-use service::{Call, Reply};
+use service::{Call, MachineChange, Reply};
 
 use super::helpers::{P0, append};
 use super::scripts;
@@ -29,6 +29,7 @@ scripts![
     link_is_cut_in_the_middle_of_a_move,
     power_fails_at_every_step_of_a_move,
     dead_machine_is_removed_only_once_there_is_a_fourth,
+    removal_is_repeated_after_its_machine_has_been_replaced,
     node_sleeps_through_every_change,
     status_never_has_an_older_topology_than_its_node,
 ];
@@ -46,6 +47,24 @@ fn status_never_has_an_older_topology_than_its_node(world: &mut World) {
     let reply = world.reply_to(asked, Call::Status);
     let is_new = matches!(&reply, Reply::Status(status) if status.topology_version > before);
     check!(is_new, "the status has an old topology: {reply:?}");
+}
+
+/// No replica moves while site B is down, so the replacement is still leaving.
+fn removal_is_repeated_after_its_machine_has_been_replaced(world: &mut World) {
+    world.kill(B);
+    world.expect_voters(A);
+    while let Some(addition) = world.addition() {
+        make_change(world, &addition);
+    }
+    let removal = world.removal_of(B1);
+    make_change(world, &removal);
+    replace(world, B1);
+    let repeat = MachineChange::Remove { name: "b1".to_owned(), since: 0 };
+    let reply = world.reply_to(A1, Call::ChangeMachines(repeat.into()));
+    check!(
+        matches!(reply, Reply::MachinesChanged(_)),
+        "a removal that is under way gets {reply:?}"
+    );
 }
 
 fn dead_node_is_replaced_and_then_needed(world: &mut World) {

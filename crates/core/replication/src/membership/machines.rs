@@ -86,7 +86,7 @@ impl Change {
             }),
             Self::Remove { name, since } => {
                 topology.version >= *since
-                    && named(name).is_none_or(|it| it.since == *since && it.leaving)
+                    && named(name).is_none_or(|it| it.since >= *since && it.leaving)
             }
         }
     }
