@@ -202,6 +202,11 @@ These ten decisions explain the system, and are best read in this order.
 - [591 A rate limit lets every batch end](decisions/591-a-rate-limit-lets-every-batch-end.md)
 - [593 One operator revokes only a few keys](decisions/593-one-operator-revokes-only-a-few.md)
 - [614 The failure timeout follows the stalls that most nodes share](decisions/614-the-failure-timeout-follows-shared-stalls.md)
+- [680 Two archives that lack a replica's records prove a loss](decisions/680-two-archives-prove-a-loss.md)
+- [700 The witness's monotonic clock shows who has moved](decisions/700-the-witnesss-monotonic-clock.md)
+- [720 One operator revokes only a node that the ledger can spare](decisions/720-one-operator-revokes-only-a-spare-node.md)
+- [721 The policy carries recent acts](decisions/721-the-policy-carries-recent-acts.md)
+- [740 After a loss, an unknown ID needs the user's word](decisions/740-after-a-loss-an-unknown-id-needs-the-users-word.md)
 
 ### Operating a cluster
 
@@ -297,6 +302,7 @@ These ten decisions explain the system, and are best read in this order.
 - [319 Speed and drills at full size, run by run](reports/319-speed-and-drills-at-full-size.md)
 - [425 What the fixes of rules 5 cost, and a trace of memory](reports/425-what-the-fixes-of-rules-5-cost.md)
 - [632 What the fixes of rules 6 cost, a heap profile, and a check of the promises](reports/632-rules-6-costs-memory-and-promises.md)
+- [765 The plants, and a check of the promises, before rules 7](reports/765-plants-and-promises-before-rules-7.md)
 
 ### Independent audits
 
@@ -376,6 +382,12 @@ These patches are not part of the product.
 - [Three of the four data voters](experiments/three-of-four-voters/README.md)
 - [Withholding the requests that their senders say were declined](experiments/withholding/README.md)
 - [Refusing an unknown owner in the API](experiments/unknown-owners/refuse-in-the-api.patch)
+- [Requiring the ledger's header after a loss](experiments/compulsory-ledger-header/after-a-loss.patch)
+- [Two ways to stop a reverted leader's early times](experiments/early-time)
+- [Three fixes for lost histories and fallbacks](experiments/lost-histories/README.md)
+- [Refusing account numbers that a comma may have split](experiments/split-account-numbers/refuse.patch)
+- [Drills that wait for transfers, and not for time](experiments/starved-drills/wait-for-transfers.patch)
+- [Stricter clocks](experiments/stricter-clocks/README.md)
 
 ## Bugs
 
@@ -449,7 +461,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-153](bugs/clients-153-a-fundings-id-passed-for-unused.md) | A funding's ID passed for unused | Fixed |
 | [clients-154](bugs/clients-154-a-logged-change-was-said-not-to-have-started.md) | A logged opening or change could be refused with a reason that means "not started" | Fixed |
 | [clients-155](bugs/clients-155-a-csv-cell-was-checked-without-its-quoting.md) | The CSV reader paid half an amount, changed references, and let a header swallow rows | Fixed |
-| [clients-156](bugs/clients-156-the-same-file-pays-a-lost-decline.md) | After a restore, `meridian batch` paid a row that it had reported as never to be paid | Partly fixed |
+| [clients-156](bugs/clients-156-the-same-file-pays-a-lost-decline.md) | After a restore, `meridian batch` paid a row that it had reported as never to be paid | Fixed |
 | [clients-157](bugs/clients-157-a-members-unblock-ignored-its-id.md) | A member's `accounts unblock --id` ignored the ID, and a repeat lifted a newer block | Fixed |
 | [clients-158](bugs/clients-158-ordinary-json-was-refused.md) | A byte-order mark, or a member in quotes, was refused without its cause | Fixed |
 | [clients-159](bugs/clients-159-a-follower-never-learned-of-new-machines.md) | A Rust follower never learned of new machines, and so could not fail over | Fixed |
@@ -473,6 +485,10 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-594](bugs/clients-594-a-resent-batch-ran-past-its-stop.md) | A resent ordered batch ran past its stop | Fixed |
 | [clients-595](bugs/clients-595-edited-notes-were-ignored.md) | A lost decline was paid once an editor had saved the notes | Fixed |
 | [clients-596](bugs/clients-596-a-lost-declined-return-was-paid.md) | After a restore, `meridian return` paid a return that it had reported as declined | Fixed |
+| [clients-742](bugs/clients-742-posts-and-conflicts-were-noted-wrongly.md) | After a restore, `post` paid a lost decline, and `transfer` refused a settled payment | Fixed |
+| [clients-743](bugs/clients-743-a-forbidden-row-charged-a-batch-twice.md) | With one forbidden row, an ordered batch never ended under a rate limit | Partly fixed |
+| [clients-746](bugs/clients-746-more-forms-of-a-split-number.md) | `batch` misread more forms of a number with a comma in it | Partly fixed |
+| [clients-750](bugs/clients-750-a-refused-funding-was-made-after-a-restore.md) | After a restore, `accounts fund` made a funding that it had refused for good | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -528,7 +544,11 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [ledger-523](bugs/ledger-523-one-heard-clock-hides-a-slow-site.md) | A gateway that hears one clock of a slow site lets late payments settle | Fixed |
 | [ledger-551](bugs/ledger-551-errors-of-under-a-second-were-believed.md) | One site's error of up to a second was believed | Fixed |
 | [ledger-553](bugs/ledger-553-a-first-block-passes-for-a-replay.md) | A first block or opening was reported as a replay | Fixed |
-| [ledger-636](bugs/ledger-636-a-lone-sites-clocks-drift.md) | A lone site's drifting clocks pass the promised 200 ms | Open |
+| [ledger-636](bugs/ledger-636-a-lone-sites-clocks-drift.md) | A lone site's drifting clocks pass the promised 200 ms | Fixed |
+| [ledger-701](bugs/ledger-701-an-approval-outlasts-its-term.md) | An approval outlasted its term while the ledger's time was early | Fixed |
+| [ledger-703](bugs/ledger-703-a-slow-report-confirms-wrong-clocks.md) | One slow report confirmed a site's wrong clocks | Partly fixed |
+| [ledger-704](bugs/ledger-704-a-suspended-witness-stops-holds.md) | A witness that was suspended with both its clocks stops holds | Open |
+| [ledger-761](bugs/ledger-761-a-closed-account-was-reported-as-unblocked.md) | A closed account was reported as unblocked, and an operator's repeated block was not audited | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -596,8 +616,9 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-612](bugs/liveness-612-two-cuts-paused-a-large-lone-site.md) | Two cuts inside a large lone site paused the ledger for 1.2 s | Fixed |
 | [liveness-613](bugs/liveness-613-a-stuttering-leader-hands-over-late.md) | A slow or stuttering leader can keep its roles for over 500 ms | Open |
 | [liveness-616](bugs/liveness-616-a-handover-through-a-queue-took-too-long.md) | A handover through a queue took too long | Fixed |
-| [liveness-637](bugs/liveness-637-a-leader-outruns-the-others.md) | A leader that holds every partition outruns the other machines | Open |
+| [liveness-637](bugs/liveness-637-a-leader-outruns-the-others.md) | A leader that holds every partition outruns the other machines | Fixed |
 | [liveness-650](bugs/liveness-650-waits-that-bare-scripts-hid.md) | Scripts that ran with bare majorities hid five waits | Open |
+| [liveness-760](bugs/liveness-760-a-leader-without-a-time-started-empty-epochs.md) | A leader that waited for the witness's clock started empty epochs | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -622,6 +643,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [membership-34](bugs/membership-34-a-stale-mark-of-a-replacement.md) | An admin host whose own replacement had come to nothing took another host's for it, and revoked the new machine's certificate | Fixed |
 | [membership-35](bugs/membership-35-a-repeated-replacement-revokes-a-later-one.md) | A finished replacement that was run again revoked the certificate of a later one | Fixed |
 | [membership-37](bugs/membership-37-two-hosts-replace-one-machine-at-once.md) | Two admin hosts that replace one machine at once both succeed, and one revokes the other's certificate | Fixed |
+| [membership-762](bugs/membership-762-a-removal-under-way-was-refused.md) | `machines remove` reported a refusal while its removal was under way | Fixed |
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
 | [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
 | [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |
@@ -705,15 +727,22 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-484](bugs/operations-484-failing-scans-were-not-named.md) | The status did not name a disk on which only scans fail | Fixed |
 | [operations-487](bugs/operations-487-two-findings-raised-no-alert.md) | A failed check during a cut, and a stored loss, raised no alert | Fixed |
 | [operations-520](bugs/operations-520-a-test-froze-the-witness-for-too-long.md) | A test of the log froze the witness for too long | Fixed |
-| [operations-521](bugs/operations-521-a-restored-lab-lost-its-ports.md) | A lab lost its ports during a restore | Partly fixed |
+| [operations-521](bugs/operations-521-a-restored-lab-lost-its-ports.md) | A lab lost its ports during a restore | Fixed |
 | [operations-525](bugs/operations-525-tests-assumed-who-wins-a-cut.md) | Tests of recovery assumed that site A wins a cut | Fixed |
 | [operations-554](bugs/operations-554-the-drill-of-expiries-needed-a-quiet-machine.md) | `drill mass-expiry` could not run on a starved machine | Fixed |
 | [operations-573](bugs/operations-573-an-earlier-loss-struck-again.md) | After two recoveries, the first loss took effect again in mid service | Fixed |
 | [operations-574](bugs/operations-574-a-restore-kept-the-nodes-out-of-a-folder.md) | A restore made directories in a folder store that the nodes could not write to | Fixed |
 | [operations-576](bugs/operations-576-a-refusal-named-the-wrong-partition.md) | A refused recovery named the wrong partition as behind | Fixed |
 | [operations-615](bugs/operations-615-a-hanging-witness-raised-no-alert.md) | A witness whose writes took ten seconds raised no alert | Fixed |
-| [operations-630](bugs/operations-630-false-alerts.md) | Alerts about verdicts and failovers were silenced, or fired without cause | Partly fixed |
-| [operations-633](bugs/operations-633-regressions-beside-rules-6.md) | Fixes of restores, audit notes, owners and certificates broke plain use | Partly fixed |
+| [operations-630](bugs/operations-630-false-alerts.md) | Alerts about verdicts and failovers were silenced, or fired without cause | Fixed |
+| [operations-633](bugs/operations-633-regressions-beside-rules-6.md) | Fixes of restores, audit notes, owners and certificates broke plain use | Fixed |
+| [operations-681](bugs/operations-681-an-earlier-program-planned-a-recovery.md) | An earlier program planned a recovery under rules that it did not know | Fixed |
+| [operations-722](bugs/operations-722-other-notes-hold-up-a-backup.md) | With full disks, other acts kept backups from starting | Fixed |
+| [operations-741](bugs/operations-741-a-restore-by-another-user-stopped-uploads.md) | After a restore by another user, nodes could not upload, and called a refusal damage | Fixed |
+| [operations-744](bugs/operations-744-backups-that-overlap.md) | Backups that overlapped, with each other or with a check, misled the admin host | Fixed |
+| [operations-745](bugs/operations-745-no-alert-for-a-site-that-is-cut-within.md) | No alert fired for a site whose machines could not reach each other | Fixed |
+| [operations-747](bugs/operations-747-a-lost-object-silenced-the-alerts-on-duties.md) | After a restart, a lost object silenced the alerts on duties | Fixed |
+| [operations-749](bugs/operations-749-a-power-loss-took-the-first-bundles.md) | A power loss after the first `pack` took its bundles | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -724,7 +753,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-12](bugs/promises-12-two-plants-escaped-their-tests.md) | Two planted bugs escaped the tests that were named for them | Fixed |
 | [promises-13](bugs/promises-13-a-test-of-the-log-raced-with-the-grant.md) | A test of the log failed now and then | Fixed |
 | [promises-14](bugs/promises-14-a-script-no-longer-reached-its-situation.md) | A script passed without reaching its situation | Fixed |
-| [promises-15](bugs/promises-15-a-verification-spans-a-migration.md) | A verification that spans a migration calls a sound cluster unsound | Partly fixed |
+| [promises-15](bugs/promises-15-a-verification-spans-a-migration.md) | A verification that spans a migration calls a sound cluster unsound | Fixed |
 | [promises-16](bugs/promises-16-a-resent-step-is-forbidden.md) | The manual did not say that a resent step can be `forbidden` | Fixed |
 | [promises-145](bugs/promises-145-withholding-undoes-settled-transfers.md) | A recovery that withheld requests undid settled transfers, and erased declines | Fixed |
 | [promises-403](bugs/promises-403-an-intact-witness-had-missed-a-leader.md) | A recovery beside a witness that had merely been down paid a declined transfer | Fixed |
@@ -734,6 +763,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-555](bugs/promises-555-a-test-of-approvals-needed-prompt-answers.md) | A test of approvals needed prompt answers | Fixed |
 | [promises-556](bugs/promises-556-a-hold-keeps-an-empty-account-open.md) | Another member's hold keeps an empty account from being closed | Open |
 | [promises-631](bugs/promises-631-promises-had-gained-excuses.md) | Five promises had gained excuses | Partly fixed |
+| [promises-702](bugs/promises-702-the-remaining-weakened-tests.md) | More tests had become weaker after failing runs | Fixed |
+| [promises-748](bugs/promises-748-three-tests-measured-the-machine.md) | Three tests measured the machine, and failed on a starved one | Partly fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
@@ -781,14 +812,15 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-112](bugs/replication-112-a-restored-cluster-served-on-one-copy-of-its-history.md) | A restored or refilled site voted with one copy of the old history | Fixed |
 | [replication-113](bugs/replication-113-a-given-up-machine-vouched-for-a-given-up-site.md) | One machine of the other site kept a lone site answering after a recovery had given both up | Fixed |
 | [replication-114](bugs/replication-114-emptying-a-node-hides-the-transfers-that-it-held.md) | Emptying the node that holds lost transfers leaves no trace of the loss | Fixed |
-| [replication-115](bugs/replication-115-half-a-sector-at-the-witness-needed-a-recovery.md) | A power loss that left half a sector at the witness stopped the ledger until a recovery | Partly fixed |
+| [replication-115](bugs/replication-115-half-a-sector-at-the-witness-needed-a-recovery.md) | A power loss that left half a sector at the witness stopped the ledger until a recovery | Fixed |
 | [replication-116](bugs/replication-116-unevenly-slow-disks-were-evicted-late.md) | A site whose disks were all too slow, but unevenly, was evicted after six seconds | Fixed |
 | [replication-424](bugs/replication-424-half-a-sector-still-needs-a-recovery.md) | Half a sector at the witness still needs a recovery in two cases | Fixed |
 | [replication-531](bugs/replication-531-what-a-copy-can-still-do.md) | Two reverted machines can lose a transfer, and a reverted leader gives early times | Open |
-| [replication-532](bugs/replication-532-two-slow-machines-of-a-site-need-the-witness.md) | With two slow machines in one site, some answers take 20 ms | Open |
+| [replication-532](bugs/replication-532-two-slow-machines-of-a-site-need-the-witness.md) | With two slow machines in one site, some answers take 20 ms | Fixed |
 | [replication-533](bugs/replication-533-rules-that-no-test-needed.md) | Some safety rules had no test that needed them alone | Partly fixed |
-| [replication-534](bugs/replication-534-needless-waits-of-wide-quorums.md) | Wide quorums brought six needless waits | Partly fixed |
-| [replication-634](bugs/replication-634-an-excuse-ends-too-soon.md) | A short absence of the witness keeps a site without its learner from taking over | Open |
+| [replication-534](bugs/replication-534-needless-waits-of-wide-quorums.md) | Wide quorums brought six needless waits | Fixed |
+| [replication-634](bugs/replication-634-an-excuse-ends-too-soon.md) | A short absence of the witness keeps a site without its learner from taking over | Fixed |
+| [replication-660](bugs/replication-660-a-restarted-witness-waited-for-a-dead-voter.md) | With one machine left in a site, a restart of the witness stopped the ledger | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -871,16 +903,17 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-465](bugs/security-465-clients-check-no-revocations.md) | A client believes a node whose key has been revoked | Open |
 | [security-466](bugs/security-466-a-member-uses-up-anothers-id.md) | A member can use up another's transfer ID, if it can guess it | Open |
 | [security-467](bugs/security-467-stopped-nodes-vouch-for-a-revoked-key.md) | Nodes that have all missed a revocation vouch for the key to each other | Open |
-| [security-468](bugs/security-468-advisories-are-not-checked.md) | `cargo deny check advisories` has never given a result | Open |
-| [security-469](bugs/security-469-the-audit-log-can-miss-a-change-of-machines.md) | The audit log can miss who changed a machine or began a verification | Partly fixed |
+| [security-468](bugs/security-468-advisories-are-not-checked.md) | `cargo deny check advisories` has never given a result | Fixed |
+| [security-469](bugs/security-469-the-audit-log-can-miss-a-change-of-machines.md) | The audit log can miss who changed a machine or began a verification | Fixed |
 | [security-470](bugs/security-470-an-approval-from-before-the-upgrade.md) | An approval from before the upgrade did not bind the account's owner | Fixed |
 | [security-510](bugs/security-510-an-interrupted-addition-leaves-a-key-beyond-revocation.md) | After an interrupted `machines add`, another host's revocation missed the machine's key | Fixed |
-| [security-513](bugs/security-513-a-recovery-admits-an-abandoned-restores-keys.md) | A recovery makes the nodes' keys of an abandoned restore valid again | Partly fixed |
+| [security-513](bugs/security-513-a-recovery-admits-an-abandoned-restores-keys.md) | A recovery makes the nodes' keys of an abandoned restore valid again | Fixed |
 | [security-514](bugs/security-514-a-replacement-ends-the-early-expiry.md) | Once site B's last node has been replaced, the other certificates expire together, and first | Fixed |
 | [security-524](bugs/security-524-a-recovery-forgets-the-last-backup.md) | After a recovery, a host forgets its last backup | Fixed |
-| [security-575](bugs/security-575-two-changes-of-a-setting-in-the-wrong-order.md) | The audit log can have two changes of one setting in the wrong order | Open |
+| [security-575](bugs/security-575-two-changes-of-a-setting-in-the-wrong-order.md) | The audit log can have two changes of one setting in the wrong order | Partly fixed |
 | [security-592](bugs/security-592-a-loop-of-amendments-stopped-payments.md) | A loop of small changes to the policy stopped every member's payments | Fixed |
-| [security-635](bugs/security-635-gaps-in-the-limit-on-revocations.md) | One operator can still stop a healthy ledger, and a confirmation uses up the allowance | Open |
+| [security-635](bugs/security-635-gaps-in-the-limit-on-revocations.md) | One operator can still stop a healthy ledger, and a confirmation uses up the allowance | Fixed |
+| [security-763](bugs/security-763-gaps-in-the-rule-of-the-spare-node.md) | One operator can still revoke nodes that the ledger cannot spare | Open |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
