@@ -1,10 +1,34 @@
-# security-763: One operator can still revoke nodes that the ledger cannot spare
+# security-763: One operator could still revoke nodes that the ledger cannot spare
 
-**Status:** Open. No fix was tried, and there is no test yet.
+**Status:** Partly fixed. One case is open after a recovery or an upgrade.
 
 **Found by:** A model acting as a tester of [decision 720](../decisions/720-one-operator-revokes-only-a-spare-node.md), on labs.
 
-- Amid a rotation, a node that is cut off takes the revocation of six new certificates, because it knows only the old ones.
-- A machine that once replaced another passes for its predecessor while it restarts, so its certificate can be revoked without any check.
-- A replaced machine's old key keeps one operator from revoking the witness.
-- `evict --undo` waits for the view of a node that is cut off or revoked, and then reports an outage.
+A node that did not know whom a revocation hits took it to hit nobody.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| One key evicted a site, and revoked the witness while that restarted. The ledger stopped | A machine that had once replaced another passed for its predecessor whenever it was down | It does so only until it has linked, or the policy has the range that precedes its first certificate |
+| Amid a rotation, one key revoked six new certificates at a node that was cut off for 1.5 s | That node knew only the old ones | A named node that does not answer counts as hit. If its known keys are revoked already, the ledger must still be able to serve without it |
+| A replaced dead machine kept one operator from revoking the witness, against the manual | Its old key counts as a revoked node's until the replacement runs | The manual says so now. The refusal guards the ledger: one key could otherwise revoke a node, replace it, and then revoke the witness too |
+
+## Tests
+These run real processes, and failed without the fix:
+
+- `one_operator_cannot_revoke_a_needed_replacement_while_it_restarts`
+- `one_operator_cannot_revoke_the_new_certificates_of_nodes_that_do_not_answer`
+
+`a_replacement_from_before_a_recovery_has_a_certificate_once_it_has_linked` covers the link, and
+`one_operator_can_replace_dead_machines_and_a_replacement_that_never_ran` what must stay possible. No test covers the refusal for a silent node whose known keys are revoked.
+
+## Still open
+Found by reading. The range bears a mark made from the ledger's ID. A replacement from before a recovery, one made for a recovery, or one by a release without marks has no range that a node can recognize.
+If it has been down ever since the asked node started, it still passes for its predecessor, and one operator can revoke it unchecked.
+
+Demanding the mark in the request would not help, since anyone can compute it. Dropping the exemption would keep one operator from replacing several dead machines.
+A fix would store which machines have linked. That was not tried.
+
+`known_issues::a_replacement_from_before_a_recovery_has_a_certificate_before_it_has_linked` is expected to fail.
+
+## Cost
+If a node has linked with its new certificate and then stops, the end of its rotation needs a second operator, or waits until it answers again.

@@ -30,6 +30,8 @@ Only the last was built.
 The node that is asked announces the revocation to all the others, and counts each that does not answer as gone. So it needs no memory of earlier revocations, which a restart would take.
 An eviction counts announced nodes as down, and checks that under the policy's lock. Of two such requests at different nodes, one therefore sees the other.
 
+A node that is in doubt about whom a revocation hits asks for a second operator ([security-763](../bugs/security-763-gaps-in-the-rule-of-the-spare-node.md)).
+
 A false witness can now make its own revocation need two operators, by giving a site the grant. Decision 593 had avoided that. But nodes cannot tell that grant from one that a thief of an operator's key has brought about.
 
 On 60 labs, one key sent 10 rounds of up to four random acts at once, to random nodes. Each lab served afterwards.

@@ -162,8 +162,12 @@ pub fn evict(EvictArgs { site, over_ms, common }: EvictArgs) -> Result<Report> {
             bail!("site {other} is evicted, not site {site}");
         }
         let awaited = |views: &[Status]| {
-            let not_yet_normal =
-                views.iter().find(|view| view.evicted.is_some() || !view.do_both_sites_serve());
+            // A node that is cut off or revoked sees an outage, whatever the ledger does.
+            let serving = views[1..].iter().filter(|it| it.mode != Mode::Unavailable);
+            let not_yet_normal = views[..1]
+                .iter()
+                .chain(serving)
+                .find(|view| view.evicted.is_some() || !view.do_both_sites_serve());
             not_yet_normal.map(|view| view.waiting_for.join("; "))
         };
         let amendment = Amendment { evict: Some(Eviction::None), ..Amendment::default() };

@@ -147,6 +147,15 @@ fn an_evicted_site_stays_out_through_a_restart_until_that_is_undone() {
 }
 
 #[test]
+fn undoing_an_eviction_does_not_wait_for_a_node_that_is_cut_off() {
+    let dir = TestDir::with_lab();
+    dir.succeed("evict b --cluster lab.json");
+    dir.succeed("lab cut a1:all --dir .");
+    until(|| status_at(&dir, "a1")["mode"] == "unavailable");
+    dir.succeed("evict b --undo --cluster lab.json");
+}
+
+#[test]
 fn the_witness_evicts_a_site_with_slow_disks_only_while_the_operators_allow_it() {
     let dir = TestDir::with_lab();
     assert_eq!(dir.spawn("evict --over-ms 20 --cluster lab.json").finish().0, Some(2));

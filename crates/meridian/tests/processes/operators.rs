@@ -579,6 +579,29 @@ impl House {
         self.yes("transfer --debit 1 --credit 2 --amount 1 --member 7 --timeout 60");
     }
 
+    #[track_caller]
+    fn lab(&self, steps: &[&str]) {
+        for step in steps {
+            self.0.succeed(&format!("lab {step} --dir ."));
+        }
+    }
+
+    fn until_a1_sees(&self, node: &str, is_up: bool) {
+        until(|| {
+            let status = self.https("alice", "a1", "GET /v1/status", Value::Null).1;
+            status["nodes"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .any(|it| it["name"] == node && it["up"] == is_up)
+        });
+    }
+
+    fn revoke_at_a1(&self, nodes: &[&str]) -> u16 {
+        let keys = Vec::from_iter(nodes.iter().map(|it| self.key_of(it)));
+        self.https("alice", "a1", "POST /v1/policy", json!({ "revoke": keys, "force": true })).0
+    }
+
     fn key_of(&self, node: &str) -> config::Serial {
         Certificate::load(&self.0.cluster().node(node).unwrap().cert).unwrap().serial
     }
@@ -625,6 +648,51 @@ fn one_operator_cannot_revoke_replacements_that_only_seem_to_be_down() {
     until(|| nodes_up() == 5);
     let revoke = json!({ "revoke": (["b2", "b3"].map(|it| house.key_of(it))), "force": true });
     assert_eq!(house.https("alice", "a1", "POST /v1/policy", revoke).0, 409);
+}
+
+#[test]
+fn one_operator_cannot_revoke_a_needed_replacement_while_it_restarts() {
+    let house = House::under_the_rule();
+    house.lab(&["replace witness", "up"]);
+    until(|| house.0.spawn("evict b --as alice --cluster lab.json").finish().0 == Some(0));
+    house.lab(&["kill witness"]);
+    house.until_a1_sees("witness", false);
+    // The first request makes the node dial the witness, and so find that it does not run.
+    assert_eq!([(); 2].map(|()| house.revoke_at_a1(&["witness"])), [409; 2]);
+}
+
+#[test]
+fn one_operator_cannot_revoke_the_new_certificates_of_nodes_that_do_not_answer() {
+    let house = House::under_the_rule();
+    ["b2", "b3"].into_iter().for_each(|it| house.until_a1_sees(it, true));
+    house.lab(&["pause b2", "pause b3"]);
+    house.yes("certs rotate --node b2 --node b3");
+    assert_eq!([house.revoke_at_a1(&["b2", "b3"]), house.revoke_at_a1(&["b2"])], [409; 2]);
+}
+
+#[test]
+fn one_operator_can_replace_dead_machines_and_a_replacement_that_never_ran() {
+    let house = House::under_the_rule();
+    house.lab(&["kill a3", "kill b3"]);
+    let mut reserved = Vec::new();
+    let mut address = || {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = socket.local_addr().unwrap();
+        reserved.push(socket);
+        address
+    };
+    for node in ["a3", "b3", "b3"] {
+        house.until_a1_sees(node, false);
+        let old = house.key_of(node);
+        let at = format!("{}/{}", address(), address());
+        let replace =
+            format!("machines replace {node} --at {at} --stopped a3,b3 --cluster lab.json");
+        until(|| house.0.spawn(&replace).finish().0 == Some(0));
+        let policy = house.https("alice", "a1", "GET /v1/policy", Value::Null).1;
+        assert!(serde_json::from_value::<config::Policy>(policy).unwrap().is_revoked(old));
+    }
+    house.serves();
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 use std::sync::{Arc, PoisonError, RwLock};
 
-use config::{Certificate, Cluster, Identity, Serial, Site};
+use config::{Certificate, Cluster, Identity, Policy, Serial, Site};
 use replication::{ChangeRefused, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 use service::MachineChange;
@@ -53,6 +53,8 @@ pub(crate) struct PeerDirectory {
     holders: RwLock<BTreeMap<Serial, String>>,
     /// The certificate with which each peer made its latest link.
     linked_with: RwLock<BTreeMap<NodeId, Serial>>,
+    /// The `since` of the machine that made that link.
+    linked_since: RwLock<BTreeMap<NodeId, u64>>,
     /// The certificate that each peer has shown last, unless it has since been found not to run.
     presented: RwLock<BTreeMap<String, Serial>>,
 }
@@ -67,6 +69,7 @@ impl PeerDirectory {
             offered: None.into(),
             holders: RwLock::default(),
             linked_with: RwLock::default(),
+            linked_since: RwLock::default(),
             presented: RwLock::default(),
         }
     }
@@ -158,6 +161,8 @@ impl PeerDirectory {
 
     pub fn note_link(&self, peer: NodeId, serial: Serial) {
         self.linked_with.write().unwrap_or_else(PoisonError::into_inner).insert(peer, serial);
+        let machine = self.topology().and_then(|it| Some((peer, it.machine(peer)?.since)));
+        self.linked_since.write().unwrap_or_else(PoisonError::into_inner).extend(machine);
         self.locate(peer).inspect(|(name, _)| self.note_presented(name, Some(serial)));
     }
 
@@ -185,6 +190,22 @@ impl PeerDirectory {
             Some((name, serial?))
         };
         topology.nodes().filter_map(of_node).collect()
+    }
+
+    /// The machines that were added or have replaced another, and show no sign of having a certificate yet.
+    /// Only a link is such a sign for one from before a recovery, whose range bears another ledger's mark.
+    pub fn machines_without_certificate(&self, policy: &Policy) -> Vec<String> {
+        let Some(topology) = self.topology() else { return Vec::new() };
+        let linked = self.linked_since.read().unwrap_or_else(PoisonError::into_inner).clone();
+        let if_new = |node: NodeId| {
+            let machine = topology.machine(node)?;
+            let (holder, since) = (Identity::Node(machine.name.clone()), machine.since);
+            let is_new = since != 0
+                && linked.get(&node) != Some(&since)
+                && !policy.has_revoked_before_machine(self.cluster.id, &holder, since);
+            is_new.then(|| machine.name.clone())
+        };
+        topology.nodes().filter_map(if_new).collect()
     }
 
     fn route(&self, name: &str, address: &str) -> (String, String) {
@@ -250,5 +271,45 @@ impl PeerDirectory {
     pub fn place_in(&self, topology: &Topology) -> Result<NodeId, PeerRejected> {
         let me = topology.find(&self.me.name).filter(|&me| topology.has(me, self.me.since));
         me.ok_or_else(|| PeerRejected::ThisNode(self.me.name.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// That of a node which has just started after a recovery, and whose witness once replaced another.
+    fn after_a_recovery() -> (PeerDirectory, Policy) {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, new] = crate::statements::tests::two_ledgers(dir.path());
+        let topology = crate::setup::initial_topology(&new).unwrap();
+        let mut replaced = serde_json::json!(topology);
+        replaced["machines"][topology.witness().0.to_string()]["since"] = 1.into();
+        let holder = Identity::Node("witness".into());
+        let directory = PeerDirectory::new(&new, &new.nodes[0], &BTreeMap::new());
+        directory.follow(Arc::new(serde_json::from_value(replaced).unwrap()));
+        let mut policy = Policy::default();
+        let range = config::Generations::new(old.id, []).before_machine(&holder, 1);
+        policy.revoked.insert(range, config::Stamp { at_ms: 0, by: Default::default() });
+        (directory, policy)
+    }
+
+    #[test]
+    fn a_replacement_from_before_a_recovery_has_a_certificate_once_it_has_linked() {
+        let (directory, policy) = after_a_recovery();
+        directory.note_link(directory.topology().unwrap().witness(), Serial::from_bytes([1; 16]));
+        directory.note_presented("witness", None);
+        assert!(directory.machines_without_certificate(&policy).is_empty());
+    }
+
+    mod known_issues {
+        /// See journal/bugs/security-763-gaps-in-the-rule-of-the-spare-node.md.
+        #[test]
+        #[should_panic(expected = "it passes for its predecessor")]
+        fn a_replacement_from_before_a_recovery_has_a_certificate_before_it_has_linked() {
+            let (directory, policy) = super::after_a_recovery();
+            let exempt = directory.machines_without_certificate(&policy);
+            assert!(exempt.is_empty(), "it passes for its predecessor");
+        }
     }
 }

@@ -114,6 +114,12 @@ impl Policy {
         })
     }
 
+    /// Whether it has the range [`Generations::before_machine`], which precedes that machine's first certificate.
+    pub fn has_revoked_before_machine(&self, ledger: Uuid, holder: &Identity, since: u64) -> bool {
+        let range = Generations::new(ledger, self.ranges()).before_machine(holder, since);
+        self.revoked.contains_key(&range)
+    }
+
     /// Whether this holder has ever been revoked by name. The end of a rotation does not count.
     pub fn has_revoked_by_name(&self, holder: &Identity) -> bool {
         let own = self.revoked.range(Serial::range(holder, 0)..=Serial::range(holder, u64::MAX));

@@ -167,15 +167,36 @@ fn of_nodes(
     let is_hit = |key: Serial| serials.iter().any(|it| it.covers(key)) && !policy.is_revoked(key);
     let is_out = |key: Serial| announced.iter().any(|it| it.covers(key)) || policy.is_revoked(key);
     let is_made = serials.iter().all(|&it| policy.is_revoked(it));
-    let mut hit = status.nodes.iter().filter(|it| {
+    let without_certificate = backend.machines_without_certificate(&policy);
+    let is_silent = |name: &String| heard.is_some_and(|all| !all.contains(name));
+    let could_serve_without = |mut gone: Vec<String>| {
+        gone.extend(status.nodes.iter().map(|it| it.name.clone()).filter(is_silent));
+        let evicted = policy.evicted.and_then(|it| it.value.site());
+        config::could_serve_without(status, &gone)
+            && evicted.is_none_or(|site| config::could_serve_after_evicting(site, status, &gone))
+    };
+    // Only a fresh answer shows which certificate a node has now.
+    let is_in_doubt = |name: &String| {
+        let has_stopped = heard.is_some() && !presented.contains_key(name);
+        let is_unseen = !linked.contains_key(name) && !presented.contains_key(name);
+        named.contains(name) && !is_made && (is_unseen || is_silent(name) || has_stopped)
+    };
+    let mut holders = status.nodes.iter().filter(|it| {
         // A machine that has been replaced serves nobody. It is not enough that a node is down, since it may
-        // only seem so to this one, as every node does to one that has just been revoked.
+        // be restarting, or only seem so to this one, as every node does to one that has just been revoked.
         let is_shown = presented.get(&it.name).is_some_and(|&key| is_hit(key));
-        let is_replaced = it.machine.since != 0 && !it.up && !is_shown;
-        let is_unseen = keys(&it.name).next().is_none() && named.contains(&it.name) && !is_made;
-        !is_replaced && (is_unseen || keys(&it.name).any(is_hit))
+        !without_certificate.contains(&it.name) || it.up || is_shown
     });
-    let Some(node) = hit.next() else { return Some(Vec::new()) };
+    let mut hit = holders.clone().filter(|it| {
+        let is_shut_out =
+            keys(&it.name).next().is_some() && keys(&it.name).all(|key| policy.is_revoked(key));
+        is_in_doubt(&it.name) && !is_shut_out || keys(&it.name).any(is_hit)
+    });
+    let Some(node) = hit.next() else {
+        // A revocation may be repeated, but its node may have come back with a key that this one has not seen.
+        let is_certain = !holders.any(|it| is_in_doubt(&it.name));
+        return (is_certain || could_serve_without(Vec::new())).then(Vec::new);
+    };
     // Amid a rotation, a node that loses only its new certificate seems well until its links are reset.
     let is_delayed =
         linked.get(&node.name).is_some_and(|&it| !is_hit(it) && !policy.is_revoked(it));
@@ -190,13 +211,7 @@ fn of_nodes(
         }
         _ => false,
     };
-    let silent = status.nodes.iter().filter(|it| heard.is_some_and(|all| !all.contains(&it.name)));
-    let gone = Vec::from_iter(silent.chain(out).chain([node]).map(|it| it.name.clone()));
-    let evicted = policy.evicted.and_then(|it| it.value.site());
-    let is_allowed = hit.next().is_none()
-        && !is_delayed
-        && is_few
-        && config::could_serve_without(status, &gone)
-        && evicted.is_none_or(|site| config::could_serve_after_evicting(site, status, &gone));
+    let gone = Vec::from_iter(out.into_iter().chain([node]).map(|it| it.name.clone()));
+    let is_allowed = hit.next().is_none() && !is_delayed && is_few && could_serve_without(gone);
     is_allowed.then(|| keys(&node.name).filter(|&it| is_hit(it)).collect())
 }
