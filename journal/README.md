@@ -619,6 +619,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-637](bugs/liveness-637-a-leader-outruns-the-others.md) | A leader that holds every partition outruns the other machines | Fixed |
 | [liveness-650](bugs/liveness-650-waits-that-bare-scripts-hid.md) | Scripts that ran with bare majorities hid five waits | Open |
 | [liveness-760](bugs/liveness-760-a-leader-without-a-time-started-empty-epochs.md) | A leader that waited for the witness's clock started empty epochs | Fixed |
+| [liveness-766](bugs/liveness-766-many-revocations-choke-a-thin-link.md) | With thousands of revocations, a restart can choke a thin link to the witness | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -743,6 +744,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-745](bugs/operations-745-no-alert-for-a-site-that-is-cut-within.md) | No alert fired for a site whose machines could not reach each other | Fixed |
 | [operations-747](bugs/operations-747-a-lost-object-silenced-the-alerts-on-duties.md) | After a restart, a lost object silenced the alerts on duties | Fixed |
 | [operations-749](bugs/operations-749-a-power-loss-took-the-first-bundles.md) | A power loss after the first `pack` took its bundles | Fixed |
+| [operations-764](bugs/operations-764-undoing-an-eviction-waited-for-a-cut-off-node.md) | `evict --undo` reported an outage if one running node was cut off or revoked | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -913,7 +915,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-575](bugs/security-575-two-changes-of-a-setting-in-the-wrong-order.md) | The audit log can have two changes of one setting in the wrong order | Partly fixed |
 | [security-592](bugs/security-592-a-loop-of-amendments-stopped-payments.md) | A loop of small changes to the policy stopped every member's payments | Fixed |
 | [security-635](bugs/security-635-gaps-in-the-limit-on-revocations.md) | One operator can still stop a healthy ledger, and a confirmation uses up the allowance | Fixed |
-| [security-763](bugs/security-763-gaps-in-the-rule-of-the-spare-node.md) | One operator can still revoke nodes that the ledger cannot spare | Open |
+| [security-763](bugs/security-763-gaps-in-the-rule-of-the-spare-node.md) | One operator can still revoke nodes that the ledger cannot spare | Partly fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |

@@ -14,3 +14,5 @@
 **Tests.** `a_funding_whose_refusal_is_lost_is_not_made_and_a_kept_refusal_is_replayed` and `a_funding_whose_lost_refusal_was_reported_elsewhere_is_not_made`.
 
 **Cost.** After a loss, an operator's script needs `--reconciled` once for a new funding.
+
+**A conflict too.** A later tester found that a funding which had got `conflict` passed for the answered one with its ID. A run's digest now has the change itself: `a_funding_whose_conflict_is_lost_does_not_pass_for_the_one_that_had_its_id`.

@@ -152,3 +152,6 @@ The cost is that a replica which holds records that a recovery gave up replays i
 A log whose replica has moved away meanwhile fetches nothing, so the proof above still holds for it: `few_lost_commits_are_kept_although_their_replica_has_moved_while_it_ran_on_another_disk` is expected to fail.
 [An attempt](../experiments/lost-histories/README.md) to keep such logs set healthy nodes apart. The node's other partitions are still compared.
 A disk whose term is forgotten is still *too old to compare*, which loses nothing.
+
+## Two holes that a reviewing model found
+Both are by reading, and have no test yet. Lost records can still be replaced if the peer cannot read those bytes (`skip_matching_prefix`), or if the replay is under way and the source's archive is a strict prefix of this one (`ask`).

@@ -26,3 +26,4 @@ A member's cluster file did not show a loss. The status now has `lost_ledger`, w
 ## What it does not cover
 A user who gives their word falsely, and a clock that is over a day ahead of the one that stamped the ledger ID. A member's file that was written by an earlier program, or from its nodes, may not know of the loss until `machines refresh`.
 Programs that use HTTP or a library have their own stop, `ledger_changed`.
+After a recovery without loss, a new file from `connect` asks for the word again, until `machines refresh`. That is not traced, and has no test.

@@ -229,10 +229,11 @@ impl Unpaid {
         &mut self,
         client: &Client,
         id: TransferId,
+        change: ledger::Change,
         is_new: bool,
     ) -> Result<()> {
         let name = as_refused_funding(id);
-        self.gate.add_to_run(name.as_bytes());
+        self.gate.add_to_run(&serde_json::to_vec(&(&name, change))?);
         let is_noted = self.earlier.contains(&name);
         if !is_noted && (is_new || !self.gate.may_be_old(id.0) || self.gate.is_open()) {
             return Ok(());

@@ -426,6 +426,16 @@ fn a_funding_whose_refusal_is_lost_is_not_made_and_a_kept_refusal_is_replayed() 
 }
 
 #[test]
+fn a_funding_whose_conflict_is_lost_does_not_pass_for_the_one_that_had_its_id() {
+    let dir = lab_where_account_12_has(0);
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed(&REFUSED_FUNDING.replace("--amount 7", "--amount 5"));
+    assert_eq!(dir.spawn(REFUSED_FUNDING).finish().0, Some(1));
+    dir.succeed("lab restore --from backups --dir .");
+    dir.refuse(REFUSED_FUNDING, "--reconciled");
+}
+
+#[test]
 fn a_funding_whose_lost_refusal_was_reported_elsewhere_is_not_made() {
     let dir = lab_where_account_12_has(0);
     lose_a_refused_funding(&dir);
