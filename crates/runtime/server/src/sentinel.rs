@@ -65,6 +65,12 @@ impl Sentinel {
         Self { orders, serial: 0.into() }
     }
 
+    /// One that holds nothing, for a test whose program has no such subcommand.
+    #[cfg(test)]
+    pub fn absent() -> Self {
+        Self { orders: mpsc::channel().0, serial: 0.into() }
+    }
+
     pub fn hold(&self, kind: Kind, socket: impl AsFd) -> Held {
         let key = (kind as u64) << 62 | self.serial.fetch_add(1, Ordering::Relaxed);
         if let Ok(copy) = socket.as_fd().try_clone_to_owned() {
