@@ -486,7 +486,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-595](bugs/clients-595-edited-notes-were-ignored.md) | A lost decline was paid once an editor had saved the notes | Fixed |
 | [clients-596](bugs/clients-596-a-lost-declined-return-was-paid.md) | After a restore, `meridian return` paid a return that it had reported as declined | Fixed |
 | [clients-742](bugs/clients-742-posts-and-conflicts-were-noted-wrongly.md) | After a restore, `post` paid a lost decline, and `transfer` refused a settled payment | Fixed |
-| [clients-743](bugs/clients-743-a-forbidden-row-charged-a-batch-twice.md) | With one forbidden row, an ordered batch never ended under a rate limit | Partly fixed |
+| [clients-743](bugs/clients-743-a-forbidden-row-charged-a-batch-twice.md) | With one forbidden row, an ordered batch never ended under a rate limit | Fixed |
 | [clients-746](bugs/clients-746-more-forms-of-a-split-number.md) | `batch` misread more forms of a number with a comma in it | Partly fixed |
 | [clients-750](bugs/clients-750-a-refused-funding-was-made-after-a-restore.md) | After a restore, `accounts fund` made a funding that it had refused for good | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |

@@ -1,9 +1,12 @@
 //! Runs a batch that is longer than its member's rate limit ever admits at once.
 //!
-//! If it is resent whole, its replays would use up the limit each time, and it would never get further. So
-//! the transfers that have a stored answer are taken out first, and are charged last. They can have no
-//! effect, so they stand outside an ordered batch's order.
+//! If it is resent whole, its replays would use up the limit each time, and it would never get further. Nor
+//! would it get past its forbidden transfers. So both kinds are taken out first, and are charged last. They
+//! can have no effect, so they stand outside an ordered batch's order.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::future::join;
 use ledger::PaymentStep;
 use service::{Call, Finality, PaymentCall, Reply, Sealed};
 use tokio::sync::mpsc;
@@ -20,16 +23,40 @@ pub(super) async fn run(
     ordered: bool,
     last_start: Instant,
 ) -> Vec<Result<Reply, Problem>> {
-    let stored = timeout_at(last_start, stored_answers(prepaid, &items)).await;
-    let stored = stored.unwrap_or_else(|_| vec![None; items.len()]);
-    let rest = items.into_iter().zip(&stored).filter(|(_, stored)| stored.is_none());
+    let known = join(refusals(prepaid, &items, ordered), stored_answers(prepaid, &items));
+    let known = match timeout_at(last_start, known).await {
+        Ok((refusals, stored)) => {
+            refusals.into_iter().zip(stored).map(|(refusal, stored)| stored.or(refusal)).collect()
+        }
+        Err(_) => vec![None; items.len()],
+    };
+    let rest = items.into_iter().zip(&known).filter(|(_, known)| known.is_none());
     let rest = Vec::from_iter(rest.map(|(item, _)| item));
     let mut results = run_all(session, rest.into_iter(), ordered, last_start).await.into_iter();
-    session.allowance.charge_replays(stored.len() - results.len());
-    stored
+    session.allowance.charge_replays(known.len() - results.len());
+    known
         .into_iter()
         .filter_map(|it| it.map(|it| Ok(it.open())).or_else(|| results.next()))
         .collect()
+}
+
+/// Reads each debit account, and refuses the transfers from those that are not the member's. An account that
+/// is not open stops an ordered batch, so there its transfer must wait for its turn.
+async fn refusals(
+    session: &Session,
+    items: &[Result<PaymentStep, Problem>],
+    ordered: bool,
+) -> Vec<Option<Sealed<Reply>>> {
+    let debits = BTreeSet::from_iter(items.iter().flatten().map(|it| it.payment.debit));
+    let reads = debits.iter().map(|&it| Some(Call::Balance(it))).collect();
+    let found = BTreeMap::from_iter(debits.into_iter().zip(call_at_once(session, reads).await));
+    let is_member = session.caller().member().is_some();
+    let refusal = |step: &PaymentStep| match **found[&step.payment.debit].as_ref()? {
+        Reply::Forbidden => Some(Reply::Forbidden.into()),
+        Reply::UnknownAccount if is_member && !ordered => Some(Reply::DebitNotOpen.into()),
+        _ => None,
+    };
+    items.iter().map(|it| refusal(it.as_ref().ok()?)).collect()
 }
 
 /// Looks the IDs up, and replays the used ones. One whose lookup is refused counts as unused, which is safe.

@@ -349,23 +349,26 @@ async fn a_batch_that_is_resent_whole_ends_under_a_rate_limit() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[should_panic(expected = "the forbidden rows used up the limit")]
-    async fn a_batch_with_a_seconds_worth_of_forbidden_rows_ends_if_it_is_resent_whole() {
+/// Account 2 is another member's, and account 50 is not open.
+#[tokio::test]
+async fn a_batch_with_a_seconds_worth_of_forbidden_rows_ends_if_it_is_resent_whole() {
+    for (ordered, debit) in [(false, 2), (true, 2), (false, 50)] {
         let world = World::start();
+        let bank = Connection::open(&world, member(7)).await;
+        let refusal = bank.post("/v1/transfers", order(1, debit, 3, 1)).await.1;
         let limit = json!({ "limits": { "7": { "transfers_per_s": 1 } } });
         Connection::open(&world, Caller::Operator).await.post("/v1/policy", &limit).await;
-        let bank = Connection::open(&world, member(7)).await;
         until(async || bank.post("/v1/transfers", order(0, 2, 3, 1)).await.0 == 429).await;
-        let rows = (1..4).map(|id| order(id, 2, 3, 1)).chain([order(4, 1, 2, 1)]);
-        let whole = json!({ "transfers": Vec::from_iter(rows) });
-        for _ in 0..6 {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            bank.post("/v1/transfers/batch", &whole).await;
-        }
+        let rows = (1..4).map(|id| order(id, debit, 3, 1)).chain([order(4, 1, 2, 1)]);
+        let whole = json!({ "transfers": Vec::from_iter(rows), "ordered": ordered });
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let answer = bank.post("/v1/transfers/batch", &whole).await.1;
         assert_eq!(world.balance(2), 1, "the forbidden rows used up the limit");
+        for result in &answer["results"].as_array().unwrap()[..3] {
+            assert_eq!(
+                [&result["outcome"], &result["reason"]],
+                [&json!("forbidden"), &refusal["reason"]]
+            );
+        }
     }
 }
