@@ -23,6 +23,20 @@ The third row has the very bytes that a spreadsheet saves for 234 to account 1, 
 We tried that ([the patch](../experiments/split-account-numbers/refuse.patch)), and it refused 500 to account 34 for invoice 20270117.
 People write commas in sums, and hardly ever in account numbers, so that would stop many sound files for one such row. A file with semicolons or quotes has only one reading.
 
+## Why no reader can do better
+This prints `True`, so a program that pays 234 to account 1 writes the same file as a person who means 5,000 to account 1234:
+
+```python
+import csv, io
+
+out = io.StringIO()
+csv.writer(out).writerows([["credit", "amount", "note"], [1, 234, 5000]])
+print(out.getvalue() == "credit,amount,note\r\n" + f"{1234:,},5000\r\n")
+```
+
+Let both accounts be open, and let the same bank send either file with the same command. Then every input of the command is the same, the ledger's answers included.
+So it pays account 1 in both cases, or refuses the program's sound file.
+
 ## Tests
 The rows are in `clients/rust/tests/client/csv.rs`. The command took the first two kinds before the fix. `a_row_with_a_comma_in_its_account_and_a_cell_too_few_is_refused` is expected to fail.
 
