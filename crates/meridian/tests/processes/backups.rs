@@ -43,7 +43,8 @@ fn audit_log(dir: &TestDir, words: &str) -> Vec<Value> {
 }
 
 fn pay(dir: &TestDir, id: u8, amount: u64) -> Value {
-    ask(dir, &format!("transfer --debit 1 --credit 2 --amount {amount} {ID}{id} --member 7"))
+    let word = dir.reconciled();
+    ask(dir, &format!("transfer --debit 1 --credit 2 --amount {amount} {ID}{id} --member 7 {word}"))
 }
 
 #[test]
@@ -216,7 +217,7 @@ fn an_admin_host_with_the_old_cluster_file_is_told_of_the_restore_and_can_adopt_
     let (admin, lab) =
         (config::Cluster::load(&dir.path().join("desk.json")).unwrap(), dir.cluster());
     assert_eq!((admin.id, admin.predecessor), (lab.id, lab.predecessor));
-    dir.succeed(&format!("{payment} --cluster desk.json --timeout 60"));
+    dir.succeed(&format!("{payment} --cluster desk.json --timeout 60 {}", dir.reconciled()));
 }
 
 #[test]
@@ -241,7 +242,8 @@ fn a_ledger_that_is_spread_over_changed_machines_is_backed_up_and_restored() {
     dir.succeed("lab replace a1 --dir .");
     dir.succeed(TAKE);
     dir.succeed("lab restore --from backups --dir .");
-    assert_eq!(ask(&dir, "transfer --debit 1 --credit 2 --amount 1")["outcome"], "settled");
+    let payment = format!("transfer --debit 1 --credit 2 --amount 1 {}", dir.reconciled());
+    assert_eq!(ask(&dir, &payment)["outcome"], "settled");
     dir.succeed("verify --cluster lab.json");
 }
 

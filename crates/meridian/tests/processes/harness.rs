@@ -23,8 +23,6 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub struct TestDir {
     watchdog: Watchdog,
     _permit: Permit,
-    /// Whether each payment says that its sender has taken the steps after a loss.
-    pub has_reconciled: bool,
 }
 
 /// A permit to run a cluster. The permits limit how many tests run clusters at once, so that they
@@ -56,11 +54,7 @@ impl Drop for Permit {
 impl TestDir {
     pub fn new() -> Self {
         let permit = Permit::wait();
-        Self {
-            watchdog: Watchdog::of_temporary_lab(PROGRAM.as_ref()).unwrap(),
-            _permit: permit,
-            has_reconciled: true,
-        }
+        Self { watchdog: Watchdog::of_temporary_lab(PROGRAM.as_ref()).unwrap(), _permit: permit }
     }
 
     pub fn with_lab() -> Self {
@@ -81,6 +75,11 @@ impl TestDir {
         self.lab().cluster().unwrap()
     }
 
+    /// The option with which a payment says that its sender has taken the steps after a loss.
+    pub fn reconciled(&self) -> String {
+        format!("--reconciled {}", self.cluster().id)
+    }
+
     pub fn spawn(&self, words: &str) -> Running {
         self.spawn_with(words, Stdio::null())
     }
@@ -97,16 +96,6 @@ impl TestDir {
             && !words.contains("--id")
         {
             command.args(["--id", &uuid::Uuid::new_v4().to_string()]);
-        }
-        if self.has_reconciled
-            && ["transfer ", "post ", "return ", "accounts fund ", "accounts withdraw "]
-                .iter()
-                .any(|it| words.starts_with(it))
-            && let Some(file) = words.split_whitespace().skip_while(|it| *it != "--cluster").nth(1)
-            && let Ok(cluster) = Cluster::load(&self.path().join(file))
-            && cluster.lost_ledger().is_some()
-        {
-            command.args(["--reconciled", &cluster.id.to_string()]);
         }
         command.env("TMPDIR", self.path()).env_remove("MERIDIAN_CLUSTER");
         command.env("XDG_STATE_HOME", self.path().join("state"));

@@ -221,7 +221,8 @@ fn a_recovery_is_audited_and_keeps_the_two_person_rule() {
     house.0.succeed("lab kill all --dir .");
     house.yes("recover --lost a --stopped a --yes --accept-loss --keep-unanswered --as bob");
     until(|| actions(&house.entries_of("bob")).contains(&"recover"));
-    assert_eq!(house.no("accounts fund 1 --amount 1 --as bob")["reason"], "approval_required");
+    let fund = format!("accounts fund 1 --amount 1 --as bob {}", house.0.reconciled());
+    assert_eq!(house.no(&fund)["reason"], "approval_required");
 }
 
 #[test]

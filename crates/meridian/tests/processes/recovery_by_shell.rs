@@ -173,7 +173,10 @@ impl Installation {
 
     fn pay(&self, number: u128) -> Value {
         let id = wire::text::of_id(TransferId(number + 1));
-        self.succeed(&format!("transfer --debit 1 --credit 2 --amount 1 --id {id} --timeout 60"))
+        let word = format!("--reconciled {}", self.operators_file().id);
+        self.succeed(&format!(
+            "transfer --debit 1 --credit 2 --amount 1 --id {id} --timeout 60 {word}"
+        ))
     }
 
     fn operators_file(&self) -> Cluster {

@@ -219,6 +219,7 @@ fn a_loss_neither_turns_the_two_person_rule_off_nor_revives_a_cancelled_approval
             yes(&dir, "approvals on --timeout 60");
             yes(&dir, &format!("approvals cancel {proposal} --as bob --timeout 60"));
         });
+        let fund = &format!("{fund} {}", dir.reconciled());
         assert_eq!(ask(&dir, fund)["reason"], "approval_required");
         yes(&dir, &format!("approvals approve {proposal} --as bob"));
         yes(&dir, fund);

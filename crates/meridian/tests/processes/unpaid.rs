@@ -7,8 +7,7 @@ use serde_json::json;
 use crate::harness::{TestDir, https, member, until};
 
 fn lab_where_account_12_has(balance: u64) -> TestDir {
-    let mut dir = TestDir::new();
-    dir.has_reconciled = false;
+    let dir = TestDir::new();
     let accounts =
         format!("account,member,opening_balance,overdraft_limit\n12,7,{balance},0\n34,8,0,0\n");
     fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
