@@ -489,6 +489,10 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-743](bugs/clients-743-a-forbidden-row-charged-a-batch-twice.md) | With one forbidden row, an ordered batch never ended under a rate limit | Fixed |
 | [clients-746](bugs/clients-746-more-forms-of-a-split-number.md) | `batch` misread more forms of a number with a comma in it | Partly fixed |
 | [clients-750](bugs/clients-750-a-refused-funding-was-made-after-a-restore.md) | After a restore, `accounts fund` made a funding that it had refused for good | Fixed |
+| [clients-810](bugs/clients-810-the-commands-did-not-know-of-a-loss.md) | With a cluster file from an earlier release, the commands paid a lost decline unasked | Fixed |
+| [clients-811](bugs/clients-811-a-wrong-clock-excused-an-old-id.md) | If the restoring host's clock was behind, the commands paid a lost decline unasked | Fixed |
+| [clients-812](bugs/clients-812-holds-that-ended-unpaid.md) | After a restore, `transfer` placed an ended hold again, or called it paid | Fixed |
+| [clients-813](bugs/clients-813-a-revision-was-used-again.md) | After a restore, a repeated unblock lifted a newer block | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |

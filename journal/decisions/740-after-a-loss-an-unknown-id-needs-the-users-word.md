@@ -18,12 +18,12 @@ an earlier release, another machine ([clients-156](../bugs/clients-156-the-same-
 Three things show that:
 
 - **The user's word,** `--reconciled LEDGER_ID`. It names the ledger, so a script that keeps it stops at the next change. It is remembered for that certificate's holder until the next loss. At first a recovery without loss asked again, which a tester showed. It never overrides a note.
-- **The same run was answered here in full by the ledger whose answers were lost last.** Then the notes have each of its declines. An earlier ledger will not do, since the one in between may have declined a row elsewhere. One digest for each run is enough.
-- **The ID is newer than the loss:** the command made it, or it is a UUIDv7 from over a day after the ledger began. The day allows for a wrong clock. Members that join later are thus asked only if they use other IDs.
+- **The same run was answered here in full by the ledger whose answers were lost last.** Then the notes have each of its declines. An earlier ledger will not do, since the one in between may have declined a row elsewhere. One digest for each run is enough. It does not count for [a hold](../bugs/clients-812-holds-that-ended-unpaid.md).
+- **The command has just made the ID.** At first a UUIDv7 from over a day after the ledger began counted too, which [a wrong clock defeated](../bugs/clients-811-a-wrong-clock-excused-an-old-id.md).
 
-A member's cluster file did not show a loss. The status now has `lost_ledger`, which `connect` and `machines refresh` store, and which a later recovery without loss keeps.
+The status has `lost_ledger`, which a later recovery without loss keeps. At first only `connect` and `machines refresh` read it, so [an older file hid the loss](../bugs/clients-810-the-commands-did-not-know-of-a-loss.md).
+Now the commands ask a node. They store the answer, or a member that has used up its reads could not pay.
 
 ## What it does not cover
-A user who gives their word falsely, and a clock that is over a day ahead of the one that stamped the ledger ID. A member's file that was written by an earlier program, or from its nodes, may not know of the loss until `machines refresh`.
+A user who gives their word falsely, and commands or nodes of a release before this rule.
 Programs that use HTTP or a library have their own stop, `ledger_changed`.
-After a recovery without loss, a new file from `connect` asks for the word again, until `machines refresh`. That is not traced, and has no test.

@@ -41,6 +41,7 @@ pub async fn discover(
         id: Uuid::nil(),
         predecessor: None,
         lost_ledger: None,
+        remembers_losses: false,
         origin: None,
         begins_with_two_person: None,
         keeps_two_person: false,

@@ -1,7 +1,7 @@
 //! `meridian post`, `meridian void` and `meridian return`
 
 use ledger::{Amount, FollowUp, ReasonCode, ReturnId, TransferId};
-use service::{PaymentCall, Reply};
+use service::PaymentCall;
 use wire::text;
 
 use super::transfer::{report_step, send_checked};
@@ -103,11 +103,16 @@ impl Target {
             return propose(&self.client, [Ok(PaymentCall::FollowUp(self.id, step).into())]);
         }
         let client = self.client.treasury_client()?;
-        let mut unpaid = Unpaid::load(&self.client, word)?;
-        let check = unpaid.check_follow_up(&client, self.id, step);
-        let answer = send_checked(check, client.follow_up(self.id, step))?.map(Reply::from);
-        answer.iter().for_each(|reply| unpaid.note_follow_up(self.id, step, reply));
-        unpaid.save();
+        let check = async {
+            let mut unpaid = Unpaid::load(&client, &self.client, word).await?;
+            unpaid.check_follow_up(&client, self.id, step).await?;
+            Ok(unpaid)
+        };
+        let answer = send_checked(check, async |unpaid| {
+            let reply = client.follow_up(self.id, step).await?.into();
+            unpaid.note_follow_up(self.id, step, &reply);
+            Ok(reply)
+        })?;
         Ok(report_step(self.id, answer, "unchanged", |result| {
             let effect = match step {
                 FollowUp::Return(..) => "returned",

@@ -22,11 +22,7 @@ impl Unpaid {
         self.gate.add_to_run(with_terms.as_bytes());
         let was_declined = self.earlier.contains(&name);
         let is_noted = was_declined || self.earlier.contains(&with_terms);
-        let own_id = match step {
-            FollowUp::Return(return_id, ..) => u128::from_be_bytes(return_id.0),
-            FollowUp::Post(_) | FollowUp::Void(_) => id.0,
-        };
-        if !is_noted && (!self.gate.may_be_old(own_id) || self.gate.is_open()) {
+        if !is_noted && self.gate.is_open() {
             return Ok(());
         }
         match unless_unanswered(danger(client, id, step, was_declined).await)? {

@@ -4,8 +4,9 @@
 //! nothing here has a trace of it. So an ID that the ledger does not know is sent only if one of these holds:
 //!
 //! - The user has said, once for this ledger, that every ID which was given up has been used up.
-//! - The lost ledger answered this very run here in full, so the notes have each of its declines.
-//! - The ID was made after the loss.
+//! - The lost ledger answered this very run here in full, so the notes have each of its declines. That does
+//!   not count for a hold, which can fail after its answer.
+//! - The command has just made the ID. The time in a UUIDv7 proves nothing, since any clock may be wrong.
 
 use std::path::PathBuf;
 
@@ -15,16 +16,15 @@ use service::Caller;
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
+use super::lineage::Lineage;
 use super::{Notes, read_lines};
 
 const RUNS_FILE: &str = "answered-runs.txt";
-/// How far ahead the clock that stamped an ID may have been. A wrong time zone makes 14 hours.
-const CLOCK_ERROR_SECONDS: u64 = 24 * 60 * 60;
 
 #[derive(clap::Args, Default)]
 pub struct ReconciledArgs {
     /// Say that you have taken steps 2 and 3 of docs/ledger-change.md for this ledger. After a loss, an ID
-    /// that may be older is not paid until you have said so once
+    /// that the ledger does not know is not paid until you have said so once
     #[arg(long, value_name = "LEDGER_ID")]
     reconciled: Option<Uuid>,
 }
@@ -33,8 +33,7 @@ pub struct Gate {
     ledger: Uuid,
     /// The ledger whose answers may be lost, until the user has given their word.
     lost: Option<Uuid>,
-    /// The ledgers that this one descends from. A word for one that came after the loss still holds.
-    ancestors: Vec<Uuid>,
+    lineage: Lineage,
     /// The note that records this caller's word. One user may act for several members.
     word: String,
     runs_file: Option<PathBuf>,
@@ -42,26 +41,33 @@ pub struct Gate {
     run: Sha256,
     /// How many of those have no answer that the notes account for.
     unanswered: u64,
+    /// Whether one of them is a hold. No note shows that it was voided or has expired since its answer.
+    pub has_hold: bool,
 }
 
 impl Gate {
-    pub fn new(cluster: &Cluster, caller: Caller, state: Option<PathBuf>) -> Result<Self> {
+    pub fn new(
+        cluster: &Cluster,
+        lineage: Lineage,
+        caller: Caller,
+        state: Option<PathBuf>,
+    ) -> Result<Self> {
         let holder = Certificate::load(&cluster.credentials(caller)?.cert)?.identity;
         Ok(Self {
             ledger: cluster.id,
-            lost: cluster.lost_ledger(),
-            ancestors: cluster.recoveries.keys().copied().collect(),
+            lost: lineage.lost,
+            lineage,
             word: format!("is reconciled by {holder}."),
             runs_file: state.map(|it| it.join(RUNS_FILE)),
             run: Sha256::new(),
             unanswered: 0,
+            has_hold: false,
         })
     }
 
     /// Takes a line of the notes, which may be the user's word.
     pub fn read(&mut self, ledger: Uuid, note: &str) {
-        let is_since_loss = Some(ledger) > self.lost && self.ancestors.contains(&ledger);
-        if (ledger == self.ledger || is_since_loss) && note == self.word {
+        if self.lineage.has_all_of(ledger) && note == self.word {
             self.lost = None;
         }
     }
@@ -95,11 +101,7 @@ impl Gate {
         if let Some(file) = &self.runs_file {
             let _ = read_lines(file, |ledger, run| was_answered |= ledger == lost && run == digest);
         }
-        was_answered
-    }
-
-    pub fn may_be_old(&self, id: u128) -> bool {
-        !was_made_after(Uuid::from_u128(id), self.ledger, telemetry::unix_time().as_secs())
+        was_answered && !self.has_hold
     }
 
     pub fn refuse(&self, transfer: &str) -> Result<()> {
@@ -122,27 +124,5 @@ impl Gate {
 
     fn digest(&self) -> String {
         format!("{:.32x}", self.run.clone().finalize())
-    }
-}
-
-/// An ID is any 128 bits, so a time that has not come by `now` proves nothing.
-fn was_made_after(id: Uuid, ledger: Uuid, now: u64) -> bool {
-    let seconds =
-        |id: Uuid| Some(id.get_timestamp().filter(|_| id.get_version_num() == 7)?.to_unix().0);
-    seconds(id).zip(seconds(ledger)).is_some_and(|(made, began)| {
-        (began + CLOCK_ERROR_SECONDS..now + CLOCK_ERROR_SECONDS).contains(&made)
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_an_id_that_is_stamped_a_day_after_the_ledger_began_is_surely_newer() {
-        let at = |hours: u64| Uuid::new_v7(uuid::Timestamp::from_unix_time(hours * 3600, 0, 0, 0));
-        let is_newer = |id| was_made_after(id, at(100), 200 * 3600);
-        let ids = [at(99), at(114), at(125), at(201), at(300), Uuid::new_v4()];
-        assert_eq!(ids.map(is_newer), [false, false, true, true, false, false]);
     }
 }

@@ -12,6 +12,7 @@
 
 mod follow_ups;
 mod gate;
+mod lineage;
 
 use std::collections::BTreeSet;
 use std::env;
@@ -22,6 +23,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use client::{BalanceAnswer, CallError, Client, PaymentAnswer, ReadError, call_each};
+use config::Cluster;
 use ledger::{Outcome, PaymentStep, StepAction, StepOutcome, Transfer, TransferId};
 use service::{Call, PaymentHistory, PaymentReply, Reply};
 use sha2::{Digest, Sha256};
@@ -30,6 +32,7 @@ use wire::text;
 
 use self::gate::Gate;
 pub use self::gate::ReconciledArgs;
+pub use self::lineage::Lineage;
 use crate::arguments::ClientArgs;
 use crate::report::remark;
 
@@ -55,12 +58,13 @@ struct Notes {
 }
 
 impl Unpaid {
-    pub fn load(args: &ClientArgs, word: &ReconciledArgs) -> Result<Self> {
+    /// The error is a [`CallError`] if no node of this ledger answers.
+    pub async fn load(client: &Client, args: &ClientArgs, word: &ReconciledArgs) -> Result<Self> {
         let cluster = args.cluster()?;
-        let states = state_home().map(|it| it.join("meridian"));
-        let fingerprint = cluster.authority_fingerprint()?;
-        let state = states.as_ref().map(|it| it.join(fingerprint));
-        let mut gate = Gate::new(&cluster, args.caller(), state.clone())?;
+        let state = state_directory(&cluster)?;
+        let lineage = Lineage::learn(client, &cluster).await?;
+        let lost = lineage.lost;
+        let mut gate = Gate::new(&cluster, lineage, args.caller(), state.clone())?;
         let (mut earlier, mut copies) = (BTreeSet::new(), Vec::new());
         for place in [Some(cluster.directory().to_owned()), state].into_iter().flatten() {
             let path = place.join(FILE);
@@ -75,8 +79,8 @@ impl Unpaid {
             })?;
             copies.push(Notes { path, file: None });
         }
-        if let Some(lost) = cluster.lost_ledger()
-            && let Some(Ok(authorities)) = states.map(fs::read_dir)
+        if let Some(lost) = lost
+            && let Some(Ok(authorities)) = state_home().map(fs::read_dir)
         {
             // The lost ledger may have had another authority. A file that cannot be read is probably another
             // cluster's, and the gate is there if it is not.
@@ -110,6 +114,7 @@ impl Unpaid {
         for step in steps {
             let step = step?;
             self.gate.add_to_run(&postcard::to_stdvec(&step)?);
+            self.gate.has_hold |= matches!(step.action, StepAction::Hold(..));
             suspects.extend(Some(step).filter(|it| self.is_from_earlier_ledger(it)));
         }
         self.check_suspects(client, suspects).await
@@ -124,8 +129,7 @@ impl Unpaid {
         if self.gate.is_open() {
             return Ok(());
         }
-        let may_be_old = |it: &PaymentStep| self.gate.may_be_old(it.payment.id.0);
-        let mut steps = steps.into_iter().filter(|it| it.as_ref().map_or(true, may_be_old));
+        let mut steps = steps.into_iter();
         loop {
             let part = steps.by_ref().take(LOOKUPS_IN_FLIGHT).collect::<Result<Vec<_>>>()?;
             if part.is_empty() {
@@ -160,11 +164,12 @@ impl Unpaid {
             let danger = match client.stored_answer(step).await? {
                 None if as_unheld(&step).is_some_and(|it| self.earlier.contains(&it)) => Some(HELD),
                 None => Some(UNUSED),
-                Some(PaymentAnswer::Decided { result, .. })
-                    if !matches!(result.outcome, StepOutcome::Declined(_)) =>
-                {
-                    Some(PAID)
-                }
+                Some(PaymentAnswer::Decided { result, .. }) => match result.outcome {
+                    StepOutcome::Declined(_) => None,
+                    // A hold keeps this answer even after it has ended unpaid.
+                    StepOutcome::Held => paid_or_held(client, step).await?.map(|_| PAID),
+                    _ => Some(PAID),
+                },
                 Some(PaymentAnswer::Conflict) => paid_or_held(client, step)
                     .await?
                     .filter(|it| self.is_from_earlier_ledger(&it.terms))
@@ -235,7 +240,7 @@ impl Unpaid {
         let name = as_refused_funding(id);
         self.gate.add_to_run(&serde_json::to_vec(&(&name, change))?);
         let is_noted = self.earlier.contains(&name);
-        if !is_noted && (is_new || !self.gate.may_be_old(id.0) || self.gate.is_open()) {
+        if !is_noted && (is_new || self.gate.is_open()) {
             return Ok(());
         }
         match unless_unanswered(client.call(Call::Lookup(id)).await)? {
@@ -280,8 +285,7 @@ impl Unpaid {
 impl Notes {
     fn append(&mut self, line: &str) {
         let open = || {
-            let directory = self.path.parent().expect("the file is in a directory");
-            DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+            create_directory_of(&self.path)?;
             let mut file = File::options().create(true).append(true).open(&self.path)?;
             file.write_all(b"\n").map(|()| file)
         };
@@ -291,6 +295,11 @@ impl Notes {
             self.file = Some(Err(error));
         }
     }
+}
+
+fn create_directory_of(file: &Path) -> io::Result<()> {
+    let directory = file.parent().expect("the file is in a directory");
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)
 }
 
 /// Gives each line's ledger ID and the rest of it to `take`. A missing file has no lines.
@@ -313,6 +322,11 @@ fn read_lines(path: &Path, mut take: impl FnMut(Uuid, &str)) -> io::Result<()> {
     Ok(())
 }
 
+/// Picks out the errors of loading and checking that a command reports as it would those of its own call.
+pub fn as_call_error(error: anyhow::Error) -> Result<CallError> {
+    error.downcast().or_else(|error| error.downcast().map(CallError::LedgerChanged))
+}
+
 fn unless_unanswered<T>(answer: Result<T, CallError>) -> Result<T> {
     match answer {
         Ok(answer) => Ok(answer),
@@ -329,9 +343,15 @@ fn sync(file: &File, path: &Path) -> io::Result<()> {
     above.take_while(|it| device(it) == device(file)).try_for_each(|it| it.sync_all())
 }
 
+/// Where this user keeps what concerns the ledgers of the cluster's authority.
+fn state_directory(cluster: &Cluster) -> Result<Option<PathBuf>> {
+    let fingerprint = cluster.authority_fingerprint()?;
+    Ok(state_home().map(|it| it.join(fingerprint)))
+}
+
 fn state_home() -> Option<PathBuf> {
     let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
-    named.or_else(|| Some(env::home_dir()?.join(".local/state")))
+    named.or_else(|| Some(env::home_dir()?.join(".local/state"))).map(|it| it.join("meridian"))
 }
 
 /// The payment that has moved or held the row's money under other terms, as when the file was sent

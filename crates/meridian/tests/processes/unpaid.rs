@@ -4,7 +4,9 @@ use std::fs;
 
 use serde_json::json;
 
+use crate::frozen::thaw;
 use crate::harness::{TestDir, https, member, until};
+use crate::recovery::lab;
 
 fn lab_where_account_12_has(balance: u64) -> TestDir {
     let dir = TestDir::new();
@@ -213,7 +215,7 @@ fn a_lost_hold_that_was_posted_in_part_and_a_lost_decline_of_1_are_not_paid_by_t
     let is_named = |id: &String| report["message"].as_str().is_some_and(|it| it.contains(id));
     assert!(status == Some(2) && is_named(&held) && is_named(&penny), "{report}");
     assert!(is_named(&format!("{held} was a hold")), "{report}");
-    assert_eq!(run(&hold).1["outcome"], "held");
+    assert_eq!(run(&format!("{hold} {}", dir.reconciled())).1["outcome"], "held");
 }
 
 #[test]
@@ -402,6 +404,121 @@ fn a_word_holds_until_the_next_loss() {
         cluster.save().unwrap();
         assert_eq!(dir.spawn(pay).finish().0, Some(status));
     }
+}
+
+/// Has a transfer declined where the commands take no note, loses that, and returns the command for it.
+fn lose_a_decline_of_another_program(dir: &TestDir) -> String {
+    let id = uuid::Uuid::new_v4();
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed("accounts block 34 --cluster lab.json --timeout 60");
+    let body = json!({ "id": id, "debit": "12", "credit": "34", "amount": "70" });
+    let send = || https(&dir.cluster(), member(7), "a1", "POST /v1/transfers", &body).unwrap().1;
+    until(|| send()["outcome"] == "declined");
+    dir.succeed("lab restore --from backups --dir .");
+    format!("transfer --member 7 --debit 12 --credit 34 --amount 70 --id {id} --timeout 60")
+}
+
+/// Removes what releases before `4702c5b8` did not write to a cluster file.
+fn as_of_an_earlier_release(dir: &TestDir, file: &str) {
+    let cluster = config::Cluster::load(&dir.path().join(file)).unwrap();
+    config::Cluster { lost_ledger: None, remembers_losses: false, ..cluster }.save().unwrap();
+}
+
+fn recover_without_loss(dir: &TestDir) {
+    dir.succeed("verify --wait 60 --cluster lab.json");
+    dir.succeed("lab kill all --dir .");
+    let report = dir.succeed("recover --lost a3 --yes --timeout 60 --cluster lab.json");
+    assert_eq!(report["may_lose_transfers"], false, "{report}");
+}
+
+#[test]
+fn a_lost_decline_is_not_paid_with_the_cluster_files_of_an_earlier_release() {
+    let dir = lab_where_account_12_has(900);
+    let transfer = lose_a_decline_of_another_program(&dir);
+    let is_refused_from = |place| {
+        let file = connect(&dir, place);
+        as_of_an_earlier_release(&dir, &file);
+        // The second run goes by what the first has stored.
+        (0..2).for_each(|_| dir.refuse(&format!("{transfer} --cluster {file}"), &dir.reconciled()));
+    };
+    is_refused_from("restored");
+
+    recover_without_loss(&dir);
+    dir.succeed("lab down --dir .");
+    as_of_an_earlier_release(&dir, "lab.json");
+    lab(&dir, &["wipe a3", "up"]);
+    is_refused_from("recovered");
+}
+
+/// The frozen ledger's ID is over a day old, like one from a restoring host whose clock was behind.
+#[test]
+fn an_id_that_is_stamped_long_after_the_ledgers_needs_the_word_too() {
+    let dir = thaw("d1827beb/young.tar.xz");
+    dir.succeed("lab up --dir .");
+    config::Cluster { lost_ledger: Some(uuid::Uuid::nil()), ..dir.cluster() }.save().unwrap();
+    let transfer = format!(
+        "transfer --debit 1 --credit 2 --amount 7 --id {} --cluster lab.json --timeout 60",
+        uuid::Uuid::now_v7()
+    );
+    dir.refuse(&transfer, &dir.reconciled());
+}
+
+#[test]
+fn a_recovery_without_loss_needs_no_word() {
+    let dir = lab_where_account_12_has(900);
+    recover_without_loss(&dir);
+    dir.succeed("transfer --debit 12 --credit 34 --amount 7 --timeout 60 --cluster lab.json");
+}
+
+#[test]
+fn a_new_cluster_file_needs_no_second_word_after_a_recovery_without_loss() {
+    let dir = lab_where_account_12_has(900);
+    let pay = "transfer --debit 12 --credit 34 --amount 7 --timeout 60 --cluster";
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed("lab restore --from backups --dir .");
+    dir.succeed(&format!("{pay} {} {}", connect(&dir, "restored"), dir.reconciled()));
+    recover_without_loss(&dir);
+    lab(&dir, &["wipe a3", "up"]);
+    dir.succeed(&format!("{pay} {}", connect(&dir, "recovered")));
+}
+
+#[test]
+fn a_voided_hold_is_not_called_paid_if_it_is_kept_nor_placed_again_unasked_if_it_is_lost() {
+    let dir = lab_where_account_12_has(900);
+    let words = |words: String| format!("{words} --cluster lab.json --timeout 60");
+    let [kept, lost] = [1, 2].map(|it| format!("0c0ffee0-0000-4000-8000-00000000000{it}"));
+    let pay =
+        |id| words(format!("transfer --member 7 --id {id} --debit 12 --credit 34 --amount 50"));
+    let hold = |id| pay(id) + " --hold-seconds 6000";
+    let hold_and_void = |id| {
+        dir.succeed(&hold(id));
+        dir.succeed(&words(format!("void {id} --member 8")));
+    };
+    hold_and_void(&kept);
+    assert_eq!(dir.spawn(&pay(&kept)).finish().1["outcome"], "conflict");
+    dir.succeed("backup take --to backups --cluster lab.json");
+    hold_and_void(&lost);
+    dir.succeed("lab restore --from backups --dir .");
+    let [kept, lost] = [&kept, &lost].map(|id| dir.spawn(&hold(id)).finish().1);
+    let is_asked = lost["message"].to_string().contains(&dir.reconciled());
+    assert!(kept["replayed"] == true && is_asked, "{kept}\n{lost}");
+}
+
+#[test]
+fn a_repeated_unblock_does_not_lift_a_block_that_has_its_revision_after_a_restore() {
+    let dir = lab_where_account_12_has(900);
+    let block = "accounts block 12 --member 7 --cluster lab.json --timeout 60";
+    let unblock = block.replace("block", "unblock --revision 1");
+    let in_this_ledger = || format!("{unblock} --ledger {}", dir.cluster().id);
+    let in_the_lost_ledger = in_this_ledger();
+    dir.succeed("backup take --to backups --cluster lab.json");
+    for words in [block, &unblock, "lab restore --from backups --dir .", block] {
+        dir.succeed(words);
+    }
+    for words in [&unblock, &in_the_lost_ledger] {
+        dir.refuse(words, "a newer block");
+    }
+    assert_eq!(dir.succeed(&in_this_ledger())["replayed"], false);
 }
 
 const REFUSED_FUNDING: &str = "accounts fund 12 --amount 7 --cluster lab.json --timeout 60 \

@@ -237,7 +237,7 @@ pub fn adopt(cluster: &mut Cluster, plan: &Plan) {
         .risk
         .as_ref()
         .map_or(Loss::Nothing, |risk| risk.since.map_or(Loss::Unknown, Loss::Since));
-    cluster.lost_ledger = cluster.lost_ledger();
+    (cluster.lost_ledger, cluster.remembers_losses) = (cluster.lost_ledger(), true);
     (cluster.id, cluster.predecessor) =
         (plan.ledger, Some(Predecessor { ledger: plan.old_ledger, loss }));
     cluster.recoveries.insert(plan.old_ledger, plan.ledger);

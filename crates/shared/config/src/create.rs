@@ -83,6 +83,7 @@ impl Cluster {
             id: new_ledger_id(None),
             predecessor: None,
             lost_ledger: None,
+            remembers_losses: false,
             origin: None,
             begins_with_two_person: None,
             keeps_two_person: false,

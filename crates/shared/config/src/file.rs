@@ -32,6 +32,9 @@ pub struct Cluster {
     /// Read it with [`Self::lost_ledger`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_ledger: Option<Uuid>,
+    /// Whether the program that last changed `id` carried any earlier loss over into `lost_ledger`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub remembers_losses: bool,
     /// For each earlier ledger that was recovered, the one that it became. Any other ledger whose ID lies
     /// between the two was abandoned.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -93,7 +96,10 @@ impl Cluster {
 
     /// The latest ledger whose answers this one may lack, however many changes ago that was.
     pub fn lost_ledger(&self) -> Option<Uuid> {
-        let predecessor = self.predecessor.filter(|it| it.loss != Loss::Nothing);
+        // In earlier releases, a recovery without loss erased the record of a loss before it.
+        let may_have_forgotten = !self.remembers_losses && self.lost_ledger.is_none();
+        let predecessor =
+            self.predecessor.filter(|it| it.loss != Loss::Nothing || may_have_forgotten);
         self.lost_ledger.max(predecessor.map(|it| it.ledger))
     }
 

@@ -32,6 +32,7 @@ impl Cluster {
         let lost = if loss == Loss::Nothing { self.lost_ledger() } else { Some(old) };
         let lost_ledger = lost.max(status.lost_ledger);
         *self = Self { id: new, predecessor, lost_ledger, ..self.with_machines_of(status)? };
+        self.remembers_losses = true;
         // After an unknown loss, there may have been a ledger in between.
         self.recoveries.extend(predecessor.map(|it| (it.ledger, new)));
         self.recoveries.extend(&status.recoveries);

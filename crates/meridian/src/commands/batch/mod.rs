@@ -20,7 +20,7 @@ use crate::progress::Progress;
 use crate::proposing::{ProposeArgs, propose};
 use crate::report::Report;
 use crate::runtime::block_on;
-use crate::unpaid::{ReconciledArgs, Unpaid, twin_of};
+use crate::unpaid::{ReconciledArgs, Unpaid, as_call_error, twin_of};
 
 const NOT_STARTED: Reply = Reply::Retry(RetryReason::NotStarted);
 /// More would time out under a low rate limit, so they are made only after a part that was quick. A node
@@ -106,7 +106,17 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
         let probe = Call::Cutoffs { after: CutoffNumber(u64::MAX), limit: 1 };
         ensure!(!matches!(client.call(probe).await, Ok(Reply::NotEnabled)), Problem::not_enabled());
     }
-    let mut unpaid = Unpaid::load(&args.client, &args.word)?;
+    let mut unpaid = match Unpaid::load(&client, &args.client, &args.word).await {
+        Ok(unpaid) => unpaid,
+        Err(error) => match as_call_error(error)? {
+            CallError::LedgerChanged(change) => return Err(change.into()),
+            // An earlier run may have paid any row.
+            CallError::NoAnswer(why) => {
+                file.rows()?.try_for_each(|row| tally.count(row?, Err(why.clone()), false))?;
+                return tally.report();
+            }
+        },
+    };
     unpaid.check_notes(&client, file.rows()?.map(|row| Ok(row?.1))).await?;
     if !args.dry_run {
         unpaid.check_gate(&client, file.rows()?.map(|row| Ok(row?.1))).await?;
