@@ -5,7 +5,7 @@ use api::admin_json::time;
 use client::ReadError;
 use ledger::{Transfer, TransferId};
 use service::{PaymentHistory, StepKind, StepResult};
-use wire::{Problem, text};
+use wire::text;
 
 use super::feed::quoted;
 use crate::arguments::ClientArgs;
@@ -30,8 +30,7 @@ pub struct Args {
 }
 
 pub fn run(Args { id, client }: Args) -> anyhow::Result<Report> {
-    let found = block_on(client.client()?.look_up_payment(id))?;
-    let found = found.and_then(|history| Ok(history.ok_or_else(Problem::unknown_transfer)?));
+    let found = block_on(client.client()?.find_payment(id))?.and_then(|found| Ok(found?));
     Ok(found
         .map_or_else(report_read_error, |it| Report::new(&DecisionJson::from(&it), describe(&it))))
 }

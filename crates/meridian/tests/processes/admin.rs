@@ -131,7 +131,7 @@ fn a_funding_and_a_transfer_cannot_share_an_id() {
     assert_eq!(run(fund, 1)["outcome"], "done");
     assert_eq!(run(pay, 1)["outcome"], "conflict");
     assert_eq!(run(fund, 1)["replayed"], true);
-    assert_eq!(run("lookup", 1)["reason"], "unknown_transfer");
+    assert_eq!(run("lookup", 1)["reason"], "funding_id");
     assert_eq!(run(pay, 2)["outcome"], "settled");
     assert_eq!(run(fund, 2)["reason"], "id_already_used");
     assert_eq!(dir.succeed("balance 2 --cluster lab.json")["balance"], "6");

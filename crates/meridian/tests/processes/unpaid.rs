@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
+use crate::backups::three_banks;
 use crate::frozen::thaw;
 use crate::harness::{TestDir, https, member, until};
 use crate::recovery::lab;
@@ -519,6 +520,18 @@ fn a_repeated_unblock_does_not_lift_a_block_that_has_its_revision_after_a_restor
         dir.refuse(words, "a newer block");
     }
     assert_eq!(dir.succeed(&in_this_ledger())["replayed"], false);
+}
+
+#[test]
+fn another_members_dry_run_does_not_call_a_paid_row_unpaid() {
+    let dir = three_banks();
+    let rows = format!("id,debit,credit,amount\n{},1,2,5\n", uuid::Uuid::new_v4());
+    fs::write(dir.path().join("rows.csv"), rows).unwrap();
+    let batch = "batch rows.csv --cluster lab.json --timeout 60";
+    dir.succeed(&format!("{batch} --member 7"));
+    let report = dir.spawn(&format!("{batch} --member 9 --dry-run")).finish().1;
+    assert_eq!(report["summary"]["forbidden"]["rows"], 1, "{report}");
+    assert!(!dir.path().join("unpaid-transfers.txt").exists());
 }
 
 const REFUSED_FUNDING: &str = "accounts fund 12 --amount 7 --cluster lab.json --timeout 60 \

@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer, call_each};
+use client::{
+    BalanceAnswer, Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer, call_each,
+};
 use ledger::{CutoffNumber, Outcome, PaymentStep, StepOutcome};
 use service::{Call, PaymentCall, Reply, RetryReason};
 use tempfile::SpooledTempFile;
@@ -209,7 +211,11 @@ async fn look_up(
     was_quick: &mut bool,
 ) -> Result<Answers, LedgerChanged> {
     let look_up = async |step: PaymentStep| {
-        Ok(client.stored_answer(step).await?.map_or(Reply::UnknownTransfer, as_plain))
+        let reply = client.stored_answer(step).await?.map_or(Reply::UnknownTransfer, as_plain);
+        // A transfer that the caller may not see could be this very row, if its account is another member's.
+        let is_foreign = reply == Reply::Conflict
+            && matches!(client.balance(step.payment.debit).await?, BalanceAnswer::Forbidden);
+        Ok(if is_foreign { Reply::Forbidden } else { reply })
     };
     let (began, in_flight) =
         (Instant::now(), if *was_quick { QUICK_LOOKUPS_IN_FLIGHT } else { LOOKUPS_IN_FLIGHT });
