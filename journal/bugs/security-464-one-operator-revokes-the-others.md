@@ -14,7 +14,7 @@ The two-person rule covered only money.
 One operator alone can now revoke one other and three members a day, and one data node at a time. More needs a second operator's same request ([decision 593](../decisions/593-one-operator-revokes-only-a-few.md)).
 
 ## What remains
-The same key can still throttle the members until another operator undoes that. It can revoke no node that the ledger needs ([security-635](security-635-gaps-in-the-limit-on-revocations.md)).
+The same key can still throttle three members until another operator undoes that ([security-825](security-825-one-operator-throttled-every-member.md)). It can revoke no node that the ledger needs ([security-635](security-635-gaps-in-the-limit-on-revocations.md)).
 
 Without the rule there is no limit. Such a cluster may have only one operator, who must be able to revoke any number of stolen keys. `meridian init` turns the rule on.
 

@@ -20,6 +20,9 @@ Example:
 /// A member without a limit may use any capacity that the others leave, and is refused only when a
 /// node is overloaded. A member with a limit gets HTTP 429 above that rate, even from an idle node.
 /// Each node enforces the limit separately.
+///
+/// Under the two-person rule, one operator can lower the limits of three members at a time. For more,
+/// or for a lower default, a second operator must run the same command within an hour.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -79,15 +82,18 @@ fn set(Target { member, cluster }: Target, limit: Limit) -> Result<Report> {
 
 fn show(cluster: &ClusterArgs) -> Result<Report> {
     let cluster = cluster.load()?;
-    let mut limits = Answers::gather(&cluster, None)?.merged(&cluster)?.limits;
-    limits.retain(|_, set| set.limit != Limit::default());
+    let policy = Answers::gather(&cluster, None)?.merged(&cluster)?;
+    let mut limits = policy.limits.clone();
+    limits.iter_mut().for_each(|(&member, set)| set.limit = policy.own_limit(member));
+    limits.retain(|_, set| set.limit != Limit::default() || set.lowered_from.is_some());
     let mut text = if limits.is_empty() {
         "No limits are set.".into()
     } else {
         format!("{HEADING}  set by\n")
     };
-    for (&member, LimitSet { set, limit }) in &limits {
-        text += &format!("{}  {}\n", row(member, *limit), set.by);
+    for (&member, LimitSet { set, limit, lowered_from }) in &limits {
+        let alone = if lowered_from.is_some() { ", who lowered it alone" } else { "" };
+        text += &format!("{}  {}{alone}\n", row(member, *limit), set.by);
     }
     Ok(Report::new(&serde_json::json!({ "limits": limits }), text))
 }

@@ -608,6 +608,58 @@ impl House {
     }
 }
 
+impl House {
+    #[track_caller]
+    fn limit_needs_a_second(&self, words: &str) {
+        self.0.refuse(&format!("limits {words} --cluster lab.json"), "second operator");
+    }
+
+    fn is_throttled(&self, member: u64) -> bool {
+        let (cluster, caller) = (self.0.cluster(), Caller::Member(member.try_into().unwrap()));
+        let read = || https_once(&cluster, caller, "a1", "GET /v1/cutoffs", "").unwrap().0;
+        (0..30).any(|_| read() == 429)
+    }
+}
+
+#[test]
+fn one_operator_can_slow_a_few_members_at_once_and_not_all() {
+    let house = House::under_the_rule();
+    house.limit_needs_a_second("set default --transfers 1 --reads 1 --as alice");
+    for member in [7, 9, 10] {
+        house.yes(&format!("limits set {member} --reads 1 --as alice"));
+    }
+    // A limit that is raised a little still counts.
+    house.yes("limits set 9 --reads 2 --as alice");
+    house.limit_needs_a_second("set 8 --reads 1 --as alice");
+    house.limit_needs_a_second("set 8 --reads 1 --as alice");
+    assert_eq!([7, 8].map(|it| house.is_throttled(it)), [true, false]);
+    house.yes("limits set 11 --reads 1 --as bob");
+    house.yes("limits clear 7 --as alice");
+    house.yes("limits set 8 --reads 1 --as alice");
+    assert_eq!([7, 8].map(|it| house.is_throttled(it)), [false, true]);
+}
+
+#[test]
+fn a_second_operator_confirms_a_limit_once_and_that_uses_up_no_allowance() {
+    let house = House::under_the_rule();
+    house.limit_needs_a_second("set default --reads 1 --as alice");
+    house.limit_needs_a_second("set default --transfers 1 --as bob");
+    house.yes("limits set default --reads 1 --as bob");
+    assert!(house.is_throttled(8));
+    until(|| json!(house.entries_of("alice")).to_string().contains("which bob has confirmed"));
+    for member in 1..=4 {
+        house.yes(&format!("limits set {member} --reads 500 --as bob"));
+    }
+    // These members would fall back to the default.
+    for member in 1..=3 {
+        house.yes(&format!("limits clear {member} --as bob"));
+    }
+    house.limit_needs_a_second("clear 4 --as bob");
+    house.yes("limits clear default --as bob");
+    house.limit_needs_a_second("set default --reads 1 --as bob");
+    house.yes("limits set 7 --reads 1 --as bob");
+}
+
 #[test]
 fn one_operator_cannot_stop_the_ledger_with_an_eviction_and_revocations() {
     let house = House::under_the_rule();

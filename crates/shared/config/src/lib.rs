@@ -28,6 +28,7 @@ mod issued;
 #[cfg(feature = "authority")]
 mod issuing;
 mod ledger_id;
+mod lone_limits;
 mod machines;
 mod node;
 mod notary;
@@ -62,9 +63,10 @@ pub use issuing::Arrival;
 pub use ledger_id::{
     LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Origin, Predecessor, new_ledger_id,
 };
+pub use lone_limits::LONE_LIMITS_MAX;
 pub use node::{Node, NodePlan, Site, check_address, check_name, server_name};
 pub use notary::{Notary, Signed};
-pub use notes::{RecentActs, note};
+pub use notes::{RecentActs, note, note_of_confirmed_limit};
 pub use peer_clock::PeerClock;
 pub use policy::{
     Amendment, Eviction, EvictionThreshold, Limit, LimitSet, Limited, Policy,

@@ -90,6 +90,21 @@ fn of_setting(kind: &str, set: Stamp, what: String) -> Note {
     note(kind, format!("{} {} {what}", set.at_ms, set.by), set, what)
 }
 
+/// The note of the operator who `asked` for a limit that another has then `set`.
+pub fn note_of_confirmed_limit(of: Limited, limit: Limit, asked: Stamp, set: Stamp) -> Note {
+    let what = format!("ask to {}, which {} has confirmed", setting_of_limit(of, limit), set.by);
+    note("set_rate_limit", format!("{} {} {what}", set.at_ms, asked.by), asked, what)
+}
+
+fn setting_of_limit(of: Limited, Limit { transfers_per_s, reads_per_s }: Limit) -> String {
+    let rate = |it: Option<NonZeroU32>| it.map_or("unset".into(), |it| it.to_string());
+    let whose = match of {
+        Limited::Default => "the default rate limits".to_owned(),
+        Limited::Member(member) => format!("the rate limits of member {member}"),
+    };
+    format!("set {whose}: transfers {}, reads {}", rate(transfers_per_s), rate(reads_per_s))
+}
+
 impl Policy {
     /// A note for each act that `earlier` lacks, oldest first.
     pub(crate) fn notes_since(&self, earlier: &Self) -> Vec<Note> {
@@ -123,15 +138,7 @@ impl Policy {
         } = self;
         let mut notes = Vec::new();
         for (of, it) in limits.iter().filter(|&(of, it)| earlier.limits.get(of) != Some(it)) {
-            let Limit { transfers_per_s, reads_per_s } = it.limit;
-            let rate = |it: Option<NonZeroU32>| it.map_or("unset".into(), |it| it.to_string());
-            let whose = match of {
-                Limited::Default => "the default rate limits".to_owned(),
-                Limited::Member(member) => format!("the rate limits of member {member}"),
-            };
-            let (transfers, reads) = (rate(transfers_per_s), rate(reads_per_s));
-            let what = format!("set {whose}: transfers {transfers}, reads {reads}");
-            notes.push(of_setting("set_rate_limit", it.set, what));
+            notes.push(of_setting("set_rate_limit", it.set, setting_of_limit(*of, it.limit)));
         }
         for (node, it) in drained.iter().filter(|&(of, it)| earlier.drained.get(of) != Some(it)) {
             let kind = if it.value { "drain" } else { "undrain" };

@@ -176,6 +176,10 @@ pub struct Limit {
 pub struct LimitSet {
     pub set: Stamp,
     pub limit: Limit,
+    /// The limit before this operator lowered it alone, under the two-person rule. It still applies if the
+    /// operator has done so to three members with lower numbers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lowered_from: Option<Limit>,
 }
 
 /// The member that a limit applies to. It is written as `default` or as a member's number.
@@ -198,12 +202,7 @@ impl Policy {
     }
 
     pub fn limit_of(&self, member: MemberId) -> Limit {
-        let of = |target| self.limits.get(&target).map(|set| set.limit).unwrap_or_default();
-        let (own, default) = (of(Limited::Member(member)), of(Limited::Default));
-        Limit {
-            transfers_per_s: own.transfers_per_s.or(default.transfers_per_s),
-            reads_per_s: own.reads_per_s.or(default.reads_per_s),
-        }
+        self.own_limit(Limited::Member(member)).or(self.own_limit(Limited::Default))
     }
 
     /// Whether merging `other` would change nothing.
@@ -257,7 +256,7 @@ impl Policy {
             amendment;
         for (target, limit) in limits {
             let set = stamp.after(self.limits.get(&target).map(|old| old.set));
-            self.limits.insert(target, LimitSet { set, limit });
+            self.limits.insert(target, LimitSet { set, limit, lowered_from: None });
         }
         for (name, value) in drain {
             let set = stamp.after(self.drained.get(&name).map(|old| old.set));

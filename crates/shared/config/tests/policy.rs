@@ -41,6 +41,19 @@ fn both_sides_of_a_cut_keep_their_revocations_and_a_slow_clock_still_replaces_a_
 }
 
 #[test]
+fn one_operator_slows_no_more_members_by_asking_every_node_at_once() {
+    let at_one_node = |member: u64| {
+        let limits = json!({ "limits": { member.to_string(): { "reads_per_s": 1 } } });
+        let mut policy = amended(&Policy::default(), 1, limits);
+        policy.limits.values_mut().for_each(|it| it.lowered_from = Some(Default::default()));
+        policy
+    };
+    let all = (1..=6).map(at_one_node).fold(Policy::default(), |all, one| merged(&all, &one));
+    let is_slowed = |it: &u64| all.limit_of((*it).try_into().unwrap()).reads_per_s.is_some();
+    assert_eq!((1..=6).filter(is_slowed).count(), 3);
+}
+
+#[test]
 fn the_file_survives_a_restart_and_a_damaged_one_is_not_believed() {
     let directory = tempfile::TempDir::new().unwrap();
     let open = || PolicyFile::open(directory.path()).unwrap();

@@ -8,6 +8,7 @@ mod backup;
 mod certificates;
 mod console;
 mod health;
+mod low_limits;
 pub(crate) mod members;
 #[cfg(test)]
 mod openapi;
@@ -74,6 +75,7 @@ struct Shared {
     /// Two could otherwise each pass the check, and stop the ledger between them.
     amendment_turn: Mutex<()>,
     unconfirmed: second_operator::Unconfirmed,
+    limit_requests: low_limits::LimitRequests,
     /// The earliest time at which a backup's next read may begin. Its lock makes the reads run one at
     /// a time.
     next_backup_read: Arc<Mutex<Instant>>,
@@ -130,6 +132,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>, callers: Arc<Callers>) -> Router {
         duties: DutyReader::new(),
         amendment_turn: Mutex::default(),
         unconfirmed: Default::default(),
+        limit_requests: Default::default(),
         noted: Mutex::default(),
         notes: Lanes::default().policy,
         next_backup_read: Arc::new(Mutex::new(Instant::now())),

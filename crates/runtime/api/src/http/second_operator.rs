@@ -26,7 +26,7 @@ use crate::backend::{Backend, Operator};
 const OPERATORS_MAX: usize = 1;
 const MEMBERS_MAX: usize = 3;
 const DAY_MS: u64 = 86_400_000;
-const CONFIRM_WITHIN: Duration = Duration::from_secs(3600);
+pub(super) const CONFIRM_WITHIN: Duration = Duration::from_secs(3600);
 const LEDGER_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 
 /// The last request that was refused to each certificate, so no flood can displace another's.
@@ -81,7 +81,20 @@ pub(super) async fn check(
          24 hours, and one node at a time if the ledger can spare it; have a second operator make \
          the same revocation within an hour"
     );
-    Err(Problem::new(Class::Conflict, "second_operator_required", message))
+    Err(refusal(message))
+}
+
+pub(super) fn refusal(message: String) -> Problem {
+    Problem::new(Class::Conflict, "second_operator_required", message)
+}
+
+/// Whether the two-person rule is on. A node that cannot tell assumes that it is.
+pub(super) async fn is_rule_on(session: &Caller, backend: &dyn Backend) -> bool {
+    if backend.lets_one_operator_act() {
+        return false;
+    }
+    let must_ask = status(session.clone()).await.is_ok_and(|it| has_no_replica(&it));
+    !(must_ask && ledger_has_rule_off(session).await)
 }
 
 async fn may_revoke_alone(
@@ -91,9 +104,6 @@ async fn may_revoke_alone(
     serials: &[Serial],
 ) -> bool {
     let (backend, before) = (operator.backend.clone(), status(session.clone()).await.ok());
-    if before.as_deref().is_some_and(has_no_replica) && is_rule_off(session).await {
-        return true;
-    }
     let nodes = backend.nodes_with(serials);
     let allowed = |status: Option<&Status>, heard: Option<&[String]>| {
         let (mut announcement, backend) =
@@ -120,7 +130,7 @@ fn has_no_replica(status: &Status) -> bool {
 }
 
 /// Asks the ledger, for a node that has no replica to look at.
-async fn is_rule_off(session: &Caller) -> bool {
+async fn ledger_has_rule_off(session: &Caller) -> bool {
     let list = session.call(ProposalQuery::After(ProposalNumber::MAX).into());
     let Ok(Reply::Proposal(answer)) = tokio::time::timeout(LEDGER_ANSWERS_WITHIN, list).await
     else {
