@@ -1,6 +1,6 @@
 # security-463: A revocation by name misses the certificates of an abandoned successor
 
-**Status:** Partly fixed. A restore's keys are refused, also after a recovery ([security-513](security-513-a-recovery-admits-an-abandoned-restores-keys.md)).
+**Status:** Partly fixed. A restore's keys are refused, also after a later restore or a recovery ([security-513](security-513-a-recovery-admits-an-abandoned-restores-keys.md)).
 
 **Found by:** A model that listed what the manual admits.
 
@@ -16,20 +16,21 @@ A node whose own certificate looks the same makes no such check, since it has mi
 
 A caller's certificate of such a generation is refused once its holder has been revoked by name. The answer is 503, and not 401: after a real restore, callers reach old nodes with just such certificates, and must go on to the new ones.
 
+A later restore accepted such a key again, as a model acting as a tester showed on a lab, because its ID is above the key's generation. A restore now keeps the pairs in `recoveries`, and adds its own.
+
 ## What remains
 - The certificate of an abandoned `--for-recovery` is within that margin, because the witness's later certificates from that host follow it. Another host's revocation by name misses it.
   A range up to the end of the ledger's generations would cover it, but also the certificate of the next real recovery, which is issued while no node can be asked.
   An offline host has the same inputs before the revocation and after it. So only a clock could tell the two certificates apart, and generations exist to do without clocks.
   Nor can nodes refuse every such certificate: it replaces the witness's on that host, so the next `pack` gives it to the true witness.
-- A later restore accepts such a caller's key again, as a model acting as a tester showed on a lab. Its ID is above the key's generation, and it records no pair as a recovery does.
-  Left to try: record one if `--succeeds` names the backup's own ledger. But that file may have missed a real restore, whose callers would then be refused.
 - A random serial number of `eb8aab4` that no host and no node knows of is covered by no name.
 
 `--serial` revokes each of these.
 
 ## Tests
 `the_keys_of_a_restore_that_was_abandoned_are_no_peers_of_the_ledger_that_goes_on` and `a_revocation_by_name_shuts_out_the_key_that_an_abandoned_restore_gave_an_operator` failed without the fix, on real processes.
-`a_revocation_by_name_covers_the_witness_of_an_abandoned_recovery` and `a_later_restore_still_refuses_the_revoked_key_of_an_abandoned_one` are expected to fail.
+`a_revocation_by_name_covers_the_witness_of_an_abandoned_recovery` is expected to fail. So was `a_later_restore_still_refuses_the_revoked_key_of_an_abandoned_one`, which passes.
 
 ## Cost
 A host whose `issued/` has such a restore's certificates issues in that generation too. Peers take the result only once its rotation has been ended.
+If a restore is given the file and the backup of a ledger that had a real successor, it takes that one for abandoned. A caller that was once revoked by name, and got its certificate there, needs a new one.

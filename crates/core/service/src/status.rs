@@ -46,7 +46,7 @@ pub struct Status {
     /// The version of the ledger's rules that is in force. It is `None` at the witness, and at a node
     /// that has executed nothing yet.
     pub rules: Option<u8>,
-    /// For each earlier ledger that was recovered, the one that it became, as far as the reporting node knows.
+    /// For each earlier ledger that was recovered or restored, the one that it became, as far as the reporting node knows.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schemars(with = "BTreeMap<String, String>")]
     pub recoveries: BTreeMap<uuid::Uuid, uuid::Uuid>,

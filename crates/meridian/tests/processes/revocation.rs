@@ -187,8 +187,16 @@ fn a_revocation_by_name_shuts_out_the_key_that_an_abandoned_restore_gave_an_oper
         https_once(&keys.acting_as(name), Caller::Operator, "a1", "GET /v1/accounts/1", "").unwrap()
     };
     until(|| ask(dir.cluster()).0 == 200);
-    let (_, answer) = ask(abandoned);
+    let (_, answer) = ask(abandoned.clone());
     assert!(answer.contains("certificate_of_another_ledger"), "{answer}");
+
+    for backups in ["first", "second"] {
+        dir.succeed(&format!("backup take --to {backups} --cluster lab.json"));
+        dir.succeed(&format!("lab restore --from {backups} --dir ."));
+        until(|| ask(dir.cluster()).0 == 200);
+        let (_, answer) = ask(Cluster { file: abandoned.file.clone(), ..dir.cluster() });
+        assert!(answer.contains("certificate_of_another_ledger"), "after a restore: {answer}");
+    }
 }
 
 /// The host has missed a ledger, so its loss is unknown. A machine that it packs gets its file.

@@ -35,7 +35,7 @@ pub struct Cluster {
     /// Whether the program that last changed `id` carried any earlier loss over into `lost_ledger`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub remembers_losses: bool,
-    /// For each earlier ledger that was recovered, the one that it became. Any other ledger whose ID lies
+    /// For each earlier ledger that was recovered or restored, the one that it became. Any other ledger whose ID lies
     /// between the two was abandoned.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub recoveries: BTreeMap<Uuid, Uuid>,

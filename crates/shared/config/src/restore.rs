@@ -44,6 +44,9 @@ impl Cluster {
         match predecessor.filter(|_| origin == Origin::Restore) {
             Some(predecessor) => {
                 cluster.inherit(predecessor)?;
+                // The new ID is above that of any abandoned restore, whose keys would no longer look later.
+                cluster.recoveries.clone_from(&predecessor.recoveries);
+                cluster.recoveries.extend(cluster.lost_ledger.map(|it| (it, cluster.id)));
                 cluster.record_ranges(policy.ranges())?;
                 cluster.begin_generation_of_nodes()?;
                 let authority = Authority::load(&cluster)?;

@@ -433,44 +433,33 @@ fn the_keys_of_an_abandoned_restore_are_still_refused_after_a_recovery() {
     }
 }
 
+#[test]
+fn a_later_restore_still_refuses_the_revoked_key_of_an_abandoned_one() {
+    let ((directory, old), bank) = (create(), Identity::Member(7.try_into().unwrap()));
+    let restore = |name: &str, policy: &meridian_config::Policy| {
+        // Each ledger's ID must be of a later millisecond than the last.
+        std::thread::sleep(std::time::Duration::from_millis(2));
+        let (file, placement) =
+            (directory.path().join(name).join("cluster.json"), old.placement().unwrap());
+        let (backed_up, origin) =
+            (Predecessor { ledger: old.id, loss: Loss::Unknown }, meridian_config::Origin::Restore);
+        Cluster::create_successor(&file, placement, plans(), backed_up, origin, Some(&old), policy)
+            .unwrap()
+    };
+    let mut policy = meridian_config::Policy::default();
+    let mut abandoned = restore("abandoned", &policy);
+    abandoned.issue(&[bank.clone()].into(), None).unwrap();
+    let key = Certificate::load(&abandoned.files_of(&bank).unwrap().cert).unwrap();
+    let stamp = meridian_config::Stamp { at_ms: 0, by: Default::default() };
+    policy.revoked.insert(old.generations([]).unwrap().all_of(&bank), stamp);
+    let new = restore("new", &policy);
+    let is_refused = policy.is_revoked(key.serial)
+        || policy.is_of_abandoned_ledger(&key, new.id, &new.recoveries);
+    assert!(is_refused, "the second restore has made that key valid again");
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "the second restore has made that key valid again")]
-    fn a_later_restore_still_refuses_the_revoked_key_of_an_abandoned_one() {
-        let ((directory, old), bank) = (create(), Identity::Member(7.try_into().unwrap()));
-        let restore = |name: &str, policy: &meridian_config::Policy| {
-            // Each ledger's ID must be of a later millisecond than the last.
-            std::thread::sleep(std::time::Duration::from_millis(2));
-            let (file, placement) =
-                (directory.path().join(name).join("cluster.json"), old.placement().unwrap());
-            let (backed_up, origin) = (
-                Predecessor { ledger: old.id, loss: Loss::Unknown },
-                meridian_config::Origin::Restore,
-            );
-            Cluster::create_successor(
-                &file,
-                placement,
-                plans(),
-                backed_up,
-                origin,
-                Some(&old),
-                policy,
-            )
-            .unwrap()
-        };
-        let mut policy = meridian_config::Policy::default();
-        let mut abandoned = restore("abandoned", &policy);
-        abandoned.issue(&[bank.clone()].into(), None).unwrap();
-        let key = Certificate::load(&abandoned.files_of(&bank).unwrap().cert).unwrap();
-        let stamp = meridian_config::Stamp { at_ms: 0, by: Default::default() };
-        policy.revoked.insert(old.generations([]).unwrap().all_of(&bank), stamp);
-        let new = restore("new", &policy);
-        let is_refused = policy.is_revoked(key.serial)
-            || policy.is_of_abandoned_ledger(&key, new.id, &new.recoveries);
-        assert!(is_refused, "the second restore has made that key valid again");
-    }
 
     /// The revocation is made at another admin host.
     #[test]
