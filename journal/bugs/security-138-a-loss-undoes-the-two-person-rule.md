@@ -21,7 +21,7 @@ The backup and the host's files are then the same as if the rule had never been 
 
 ## Tests
 `a_loss_neither_turns_the_two_person_rule_off_nor_revives_a_cancelled_approval`, and `a_restore_keeps_the_eviction_threshold_and_the_revocations_that_its_host_made_after_the_backup`.
-`a_restore_keeps_the_two_person_rule_that_another_host_has_turned_on` is expected to fail.
+`a_restore_keeps_the_two_person_rule_that_another_host_has_turned_on` and `a_recovery_keeps_the_two_person_rule_that_another_host_has_turned_on` are expected to fail.
 
 ## Cost
 Approved proposals must be approved again.

@@ -42,4 +42,4 @@ the witness's heartbeats and answers, no node stopped, and service returned. The
 ## What remains, and why
 During a cut, each site sees just what it would if the other were dead, and must then serve on the witness's word. So no rule keeps a false witness from giving both the grant.
 A limit on the elections that it can force would also delay true failovers, and it could still interrupt service by silence once a site is down.
-A copy of the witness does what its thief could, so the expected failure `witness_is_cloned_with_its_memory_during_a_cut` shows this too.
+`the_witness_cannot_give_the_grant_to_both_sites` is expected to fail. So is `witness_is_cloned_with_its_memory_during_a_cut`, in which a copy of the witness does what its thief could.

@@ -336,16 +336,25 @@ fn shell(dir: &TestDir, script: &str) {
 mod known_issues {
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "the restore has turned the rule off")]
-    fn a_restore_keeps_the_two_person_rule_that_another_host_has_turned_on() {
+    fn keeps_another_hosts_rule(by_restore: bool) -> bool {
         let dir = three_banks();
-        lose(&dir, true, || {
+        lose(&dir, by_restore, || {
             shell(&dir, "cp lab.json other.json");
             dir.succeed("approvals on --timeout 60 --cluster other.json");
         });
-        let rule = &yes(&dir, "approvals list --timeout 60")["two_person"];
-        assert!(rule == true, "the restore has turned the rule off");
+        yes(&dir, "approvals list --timeout 60")["two_person"] == true
+    }
+
+    #[test]
+    #[should_panic(expected = "the restore has turned the rule off")]
+    fn a_restore_keeps_the_two_person_rule_that_another_host_has_turned_on() {
+        assert!(keeps_another_hosts_rule(true), "the restore has turned the rule off");
+    }
+
+    #[test]
+    #[should_panic(expected = "the recovery has turned the rule off")]
+    fn a_recovery_keeps_the_two_person_rule_that_another_host_has_turned_on() {
+        assert!(keeps_another_hosts_rule(false), "the recovery has turned the rule off");
     }
 
     #[test]

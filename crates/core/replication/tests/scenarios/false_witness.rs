@@ -406,3 +406,25 @@ fn the_witness_cannot_keep_followers_from_learning_of_commits() {
     assert!(world.node(1).inspect(GROUP).unwrap().learnt < last);
     assert_eq!(world.node(6).inspect(GROUP).unwrap().learnt, last);
 }
+
+mod known_issues {
+    use meridian_replication::Site;
+
+    use super::*;
+
+    /// See journal/bugs/security-2-the-witnesss-key-creates-money.md.
+    #[test]
+    #[should_panic(expected = "each site holds the grant")]
+    fn the_witness_cannot_give_the_grant_to_both_sites() {
+        let mut world = world();
+        world.forge(|from, to, packet| {
+            if from == 7 {
+                packet.grant_mut().site = if SITE_A.contains(&to) { Site::A } else { Site::B };
+            }
+        });
+        world.cut(SITE_A, SITE_B);
+        world.run(SECOND);
+        let holders = [SITE_A[0], SITE_B[0]].map(|node| world.node(node).grant().holder());
+        assert!(holders != [Some(Site::A), Some(Site::B)], "each site holds the grant");
+    }
+}
