@@ -920,7 +920,10 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-575](bugs/security-575-two-changes-of-a-setting-in-the-wrong-order.md) | The audit log can have two changes of one setting in the wrong order | Partly fixed |
 | [security-592](bugs/security-592-a-loop-of-amendments-stopped-payments.md) | A loop of small changes to the policy stopped every member's payments | Fixed |
 | [security-635](bugs/security-635-gaps-in-the-limit-on-revocations.md) | One operator can still stop a healthy ledger, and a confirmation uses up the allowance | Fixed |
-| [security-763](bugs/security-763-gaps-in-the-rule-of-the-spare-node.md) | One operator can still revoke nodes that the ledger cannot spare | Partly fixed |
+| [security-763](bugs/security-763-gaps-in-the-rule-of-the-spare-node.md) | One operator can still revoke nodes that the ledger cannot spare | Fixed |
+| [security-825](bugs/security-825-one-operator-throttled-every-member.md) | One operator could hold every member to one call a second | Fixed |
+| [security-826](bugs/security-826-machines-that-never-ran-held-up-a-revocation.md) | Machines that never ran kept a revocation from succeeding | Fixed |
+| [security-827](bugs/security-827-one-operator-suspends-every-member.md) | One operator with the role `treasury` can suspend every member | Open |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |

@@ -1,6 +1,6 @@
 # security-763: One operator could still revoke nodes that the ledger cannot spare
 
-**Status:** Partly fixed. One case is open after a recovery or an upgrade.
+**Status:** Fixed.
 
 **Found by:** A model acting as a tester of [decision 720](../decisions/720-one-operator-revokes-only-a-spare-node.md), on labs.
 
@@ -21,14 +21,16 @@ These run real processes, and failed without the fix:
 `a_replacement_from_before_a_recovery_has_a_certificate_once_it_has_linked` covers the link, and
 `one_operator_can_replace_dead_machines_and_a_replacement_that_never_ran` what must stay possible. No test covers the refusal for a silent node whose known keys are revoked.
 
-## Still open
+## After a recovery or an upgrade
 Found by reading. The range bears a mark made from the ledger's ID. A replacement from before a recovery, one made for a recovery, or one by a release without marks has no range that a node can recognize.
-If it has been down ever since the asked node started, it still passes for its predecessor, and one operator can revoke it unchecked.
+If it had been down ever since the asked node started, it still passed for its predecessor, and one operator could revoke it unchecked.
 
-Demanding the mark in the request would not help, since anyone can compute it. Dropping the exemption would keep one operator from replacing several dead machines.
-A fix would store which machines have linked. That was not tried.
+The exemption now needs evidence: this process has been linked to the predecessor, or no partition needs the machine. Any other counts as hit, so the ledger must be able to spare it.
+Demanding the mark in the request would not have helped, since anyone can compute it.
 
-`known_issues::a_replacement_from_before_a_recovery_has_a_certificate_before_it_has_linked` is expected to fail.
+`one_operator_cannot_revoke_needed_replacements_that_have_been_down_since_a_recovery` runs real processes, and failed without the fix.
+On a lab, one operator still replaced all four machines that a recovery had lost.
 
 ## Cost
 If a node has linked with its new certificate and then stops, the end of its rotation needs a second operator, or waits until it answers again.
+So does the replacement of a machine that no running node has been linked to, while the witness or two data nodes are revoked or replaced, and not yet back. For the witness, one such node is enough.

@@ -36,7 +36,7 @@ A false witness can now make its own revocation need two operators, by giving a 
 
 On 60 labs, one key sent 10 rounds of up to four random acts at once, to random nodes. Each lab served afterwards.
 
-Two nuisances remain. Machines that are added and never run count towards the majority that `certs revoke` waits for, so it exits with 1 until they are removed. With 56 of them, the revoked key was refused all the same, and the ledger served after a power loss.
-And a node's certificate can be revoked before it is installed, which the end of that rotation reports.
+Machines that were added and never ran made `certs revoke` exit with 1 ([security-826](../bugs/security-826-machines-that-never-ran-held-up-a-revocation.md)).
+One nuisance remains: a node's certificate can be revoked before it is installed, which the end of that rotation reports.
 
-Limits were left alone. One key can still slow every member to a crawl, as one with `treasury` can suspend them, until another operator undoes it. Any floor would also protect a member that floods the nodes.
+Limits were left alone at first, which was wrong: one call a second is as good as a stop ([security-825](../bugs/security-825-one-operator-throttled-every-member.md)).

@@ -7,7 +7,9 @@ use anyhow::{Context, Result, bail};
 use client::{NoPolicy, NodePolicy};
 use config::{Amendment, Cluster, Policy, Serial};
 use serde_json::{Map, Value, json};
+use service::Status;
 
+use crate::commands::require_status;
 use crate::report::Report;
 use crate::runtime::block_on;
 
@@ -117,7 +119,15 @@ pub fn stamp(cluster: &Cluster, amendment: Amendment) -> Result<Amendment> {
 pub fn amend(cluster: &Cluster, amendment: &Amendment, done: &str) -> Result<Report> {
     let amendment = &stamp(cluster, amendment.clone())?;
     let answers = Answers::gather(cluster, Some(amendment))?;
-    let doubt = (answers.heard.len() <= answers.unheard.len()).then_some(NO_MAJORITY);
+    // Machines that were added and never ran may outnumber the others.
+    let has_most_holders = |status: Status| {
+        let holders = status.partitions.iter().flat_map(|it| it.replicas.iter().chain(&it.voters));
+        let holders = BTreeSet::from_iter(holders);
+        2 * holders.iter().filter(|it| answers.has_heard(it)).count() > holders.len()
+    };
+    let is_majority = answers.heard.len() > answers.unheard.len()
+        || require_status(cluster).is_ok_and(has_most_holders);
+    let doubt = (!is_majority).then_some(NO_MAJORITY);
     let (json, text) = answers.describe(amendment, doubt);
     Ok(Report::new(&json, format!("{done}\n{text}")).answer(doubt.is_none()))
 }

@@ -20,7 +20,7 @@ use config::{
     Site,
 };
 use serde_json::{Value, json};
-use service::{Call, Caller, Reply};
+use service::{Call, Caller, Reply, Status};
 use tokio::task::JoinSet;
 
 use crate::policy::{Answers, NO_MAJORITY};
@@ -65,7 +65,7 @@ pub fn revoke(
     let could_be_deceived = |name: &String| nodes.iter().any(|it| it.as_ref() != Some(name));
     let (missing, doubt) = loop {
         let version = cluster.topology_version;
-        let mut missing = unconfirmed(&mut cluster, &answers)?;
+        let Unconfirmed { mut missing, unused } = unconfirmed(&mut cluster, &answers)?;
         if cluster.topology_version != version {
             // An answer may have come from a machine that has been replaced.
             answers = Answers::gather(&cluster, Some(&amendment))?;
@@ -89,7 +89,7 @@ pub fn revoke(
             }
             Some(doubt)
         } else if may_be_a_caller {
-            await_spreading(&cluster, &missing)?.map(str::to_owned)
+            await_spreading(&cluster, &missing, &unused)?.map(str::to_owned)
         } else {
             None
         };
@@ -144,9 +144,16 @@ fn holders(cluster: &Cluster, serials: &[Serial]) -> (Vec<Option<String>>, bool)
     (nodes, may_be_a_caller)
 }
 
-/// Returns the nodes that are not known to have saved the revocation. The cluster file may lack a
-/// machine, so this also brings `cluster` up to date, and counts no node until it has.
-fn unconfirmed(cluster: &mut Cluster, answers: &Answers) -> Result<BTreeSet<String>> {
+struct Unconfirmed {
+    /// The nodes that are not known to have saved the revocation.
+    missing: BTreeSet<String>,
+    /// The machines without a replica, except the missing ones that have been seen to run. One operator can add any
+    /// number of them, which must not hold up its own revocation.
+    unused: BTreeSet<String>,
+}
+
+/// The cluster file may lack a machine, so this also brings `cluster` up to date, and counts no node until it has.
+fn unconfirmed(cluster: &mut Cluster, answers: &Answers) -> Result<Unconfirmed> {
     // Whoever answers with a revoked certificate may be its thief.
     let policy = answers.merged(cluster).unwrap_or_default();
     let credible = answers.heard.iter().filter(|(_, answer)| !policy.is_revoked(answer.serial));
@@ -159,20 +166,41 @@ fn unconfirmed(cluster: &mut Cluster, answers: &Answers) -> Result<BTreeSet<Stri
         block_on(client::views(&Cluster { nodes, ..cluster.clone() }, Caller::Operator))??
     };
     let Some(view) = views.iter().max_by_key(|view| view.topology_version) else {
-        return Ok(cluster.nodes.iter().map(|node| node.name.clone()).collect());
+        let missing = cluster.nodes.iter().map(|node| node.name.clone()).collect();
+        return Ok(Unconfirmed { missing, unused: BTreeSet::new() });
     };
     cluster.follow(view)?;
     let names = cluster.nodes.iter().map(|it| &it.name);
     let is_current = view.topology_version >= cluster.topology_version;
     let names = names.chain(view.nodes.iter().filter(|_| is_current).map(|it| &it.name));
-    Ok(names.filter(|name| !saved.contains(name)).cloned().collect())
+    let missing: BTreeSet<_> = names.filter(|name| !saved.contains(name)).cloned().collect();
+    let counts = |name: &String, view: &Status| {
+        let has_run = view.nodes.iter().any(|it| it.name == *name && it.release.is_some());
+        view.partitions.iter().any(|it| it.replicas.contains(name))
+            || has_run && missing.contains(name)
+    };
+    let data_nodes = view.nodes.iter().filter(|it| it.site != Site::Witness.name());
+    let mut unused = BTreeSet::from_iter(data_nodes.map(|it| it.name.clone()));
+    unused.retain(|name| is_current && !views.iter().any(|view| counts(name, view)));
+    Ok(Unconfirmed { missing, unused })
 }
 
 /// Waits until the `missing` nodes serve no member or operator whose certificate the others have
 /// revoked. If they may go on doing so, it says why instead.
-fn await_spreading(cluster: &Cluster, missing: &BTreeSet<String>) -> Result<Option<&'static str>> {
+fn await_spreading(
+    cluster: &Cluster,
+    missing: &BTreeSet<String>,
+    unused: &BTreeSet<String>,
+) -> Result<Option<&'static str>> {
     let saved: Vec<_> = cluster.nodes.iter().filter(|it| !missing.contains(&it.name)).collect();
-    if saved.len() <= missing.len() {
+    let is_majority = saved.len() > missing.len();
+    let must_wait = missing
+        .iter()
+        .any(|name| cluster.node(name).ok().is_none_or(|it| it.site != Site::Witness));
+    // No node that is out of touch acts on the word of unused machines.
+    let missing = missing - unused;
+    if !is_majority && saved.iter().filter(|it| !unused.contains(&it.name)).count() <= missing.len()
+    {
         return Ok(Some(NO_MAJORITY));
     }
     let missing_in = |site| {
@@ -196,7 +224,7 @@ fn await_spreading(cluster: &Cluster, missing: &BTreeSet<String>) -> Result<Opti
             again once it does, or when more nodes can be reached.",
         ));
     }
-    if most_missing > 0 {
+    if must_wait {
         sleep(REVOCATION_SPREADS_WITHIN);
     }
     Ok(None)

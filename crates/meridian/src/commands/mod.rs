@@ -147,7 +147,7 @@ impl Command {
 }
 
 /// Returns the cluster's status, or an error if no node answers.
-fn require_status(cluster: &Cluster) -> anyhow::Result<Status> {
+pub(crate) fn require_status(cluster: &Cluster) -> anyhow::Result<Status> {
     let status = block_on(client::status(cluster, Caller::Operator))??;
     anyhow::ensure!(
         !status.seen_by.is_empty(),

@@ -723,18 +723,56 @@ fn one_operator_cannot_revoke_the_new_certificates_of_nodes_that_do_not_answer()
     assert_eq!([house.revoke_at_a1(&["b2", "b3"]), house.revoke_at_a1(&["b2"])], [409; 2]);
 }
 
-#[test]
-fn one_operator_can_replace_dead_machines_and_a_replacement_that_never_ran() {
-    let house = House::under_the_rule();
-    house.lab(&["kill a3", "kill b3"]);
+/// Each address refuses connections for as long as the closure lives.
+fn unused_addresses() -> impl FnMut() -> std::net::SocketAddr {
     let mut reserved = Vec::new();
-    let mut address = || {
+    move || {
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = socket.local_addr().unwrap();
         reserved.push(socket);
         address
-    };
+    }
+}
+
+#[test]
+fn machines_that_an_operator_adds_and_never_starts_do_not_hold_up_its_revocation() {
+    let (house, mut address) = (House::under_the_rule(), unused_addresses());
+    for number in 0..8 {
+        let (name, site) = (format!("x{number}"), ["a", "b"][number % 2]);
+        let add = json!({ "action": "add", "name": name, "site": site, "api": address(), "peer": address() });
+        assert_eq!(house.https("alice", "a1", "POST /v1/machines", add).0, 200);
+    }
+    house.yes("certs revoke --operator alice --as bob");
+    house.lab(&["kill witness"]);
+    house.yes("certs revoke --member 8 --as bob");
+    house.yes("machines refresh");
+    house.yes("limits set 9 --reads 1 --as bob");
+    house.serves();
+}
+
+#[test]
+fn one_operator_cannot_revoke_needed_replacements_that_have_been_down_since_a_recovery() {
+    let house = House::under_the_rule();
+    house.lab(&["replace witness", "up"]);
+    until(|| house.0.spawn("verify --wait 60 --cluster lab.json").finish().0 == Some(0));
+    house.lab(&["kill all"]);
+    house.yes("recover --yes --accept-loss --keep-unanswered --timeout 60");
+    house.lab(&["up"]);
+    until(|| house.0.spawn("evict a --as alice --cluster lab.json").finish().0 == Some(0));
+    house.lab(&["kill witness", "kill a1", "start a1"]);
+    until(|| {
+        let read = https_once(&house.0.cluster(), Caller::Operator, "a1", "GET /v1/policy", "");
+        read.is_ok_and(|it| it.0 == 200)
+    });
+    assert_eq!(house.revoke_at_a1(&["witness"]), 409);
+}
+
+#[test]
+fn one_operator_can_replace_dead_machines_and_a_replacement_that_never_ran() {
+    let house = House::under_the_rule();
+    house.lab(&["kill a3", "kill b3"]);
+    let mut address = unused_addresses();
     for node in ["a3", "b3", "b3"] {
         house.until_a1_sees(node, false);
         let old = house.key_of(node);
@@ -837,4 +875,22 @@ fn money_is_not_proposed_for_an_account_that_has_no_owner_yet() {
     assert_eq!((status, &refusal["reason"]), (409, &json!("unknown_account")));
     house.yes("accounts open 3 --owner 7");
     assert_eq!(propose().0, 200);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "one operator has stopped every payment")]
+    fn one_operator_cannot_suspend_every_member() {
+        let house = House::under_the_rule();
+        for member in 3..=6 {
+            house.yes(&format!("accounts open {member} --owner {member} --as alice"));
+        }
+        let suspend = |member| {
+            let words = format!("members suspend {member} --id {} --as alice", id(member));
+            house.0.spawn(&format!("{words} --timeout 60 --cluster lab.json")).finish().0 == Some(0)
+        };
+        assert!(!(3..=8).all(suspend), "one operator has stopped every payment");
+    }
 }

@@ -200,6 +200,11 @@ fn is_conclusive(opinions: &[Opinion], majority: usize) -> bool {
     informed(credible(opinions)).len() > majority
 }
 
+/// The witness, and the machines that have a replica.
+pub(crate) fn holders(topology: &Topology) -> NodeSet {
+    topology.groups().flat_map(|it| topology.group_config(it).all().iter()).collect()
+}
+
 impl Host {
     /// Whether this node knows every revocation that has succeeded. It may block to find out.
     ///
@@ -207,12 +212,14 @@ impl Host {
     /// the witness and two nodes of a site. So it is enough to hear from either. That one node may have
     /// restarted on an earlier disk, which nothing shows. So a node that has had no leader since it started
     /// counts only if all are heard.
+    ///
+    /// One operator can add any number of machines that never run, so a revocation may count only the [`holders`].
     pub(crate) fn confirm_policy(self: &Arc<Self>) -> bool {
         if self.contact.is_in_touch() {
             return true;
         }
         let Some(topology) = self.directory.topology() else { return false };
-        let mut heard = NodeSet::EMPTY;
+        let (mut heard, holders) = (NodeSet::EMPTY, holders(&topology));
         let mut unheard = topology.nodes().count();
         let may_have_forgotten = |name: &str| {
             self.gossip.peer_awaits_first_leader(name)
@@ -223,9 +230,10 @@ impl Host {
             if !may_have_forgotten(topology.name(peer)) {
                 heard = heard.with(peer);
             }
-            let has_two = |site| (heard & topology.at(Location::Site(site))).len() >= 2;
+            let has_two = |site| (heard & holders & topology.at(Location::Site(site))).len() >= 2;
+            let has_most_of = |nodes: NodeSet| (heard & nodes).len() > nodes.len() / 2;
             if unheard == 0
-                || heard.len() as usize > topology.nodes().count() / 2
+                || has_most_of(topology.nodes().collect()) && has_most_of(holders)
                 || heard.has(topology.witness()) && Site::BOTH.into_iter().any(has_two)
             {
                 return true;

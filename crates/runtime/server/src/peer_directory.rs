@@ -192,16 +192,19 @@ impl PeerDirectory {
         topology.nodes().filter_map(of_node).collect()
     }
 
-    /// The machines that were added or have replaced another, and show no sign of having a certificate yet.
-    /// Only a link is such a sign for one from before a recovery, whose range bears another ledger's mark.
+    /// The machines that were added or have replaced another, and have not been given a certificate yet.
+    ///
+    /// The policy alone does not show that, since the range of a machine from before a recovery bears another
+    /// ledger's mark. So its predecessor must be the last that has linked, unless no partition needs it.
     pub fn machines_without_certificate(&self, policy: &Policy) -> Vec<String> {
         let Some(topology) = self.topology() else { return Vec::new() };
         let linked = self.linked_since.read().unwrap_or_else(PoisonError::into_inner).clone();
+        let holders = crate::contact::holders(&topology);
         let if_new = |node: NodeId| {
             let machine = topology.machine(node)?;
             let (holder, since) = (Identity::Node(machine.name.clone()), machine.since);
             let is_new = since != 0
-                && linked.get(&node) != Some(&since)
+                && linked.get(&node).map_or(!holders.has(node), |&it| it != since)
                 && !policy.has_revoked_before_machine(self.cluster.id, &holder, since);
             is_new.then(|| machine.name.clone())
         };
@@ -302,14 +305,10 @@ mod tests {
         assert!(directory.machines_without_certificate(&policy).is_empty());
     }
 
-    mod known_issues {
-        /// See journal/bugs/security-763-gaps-in-the-rule-of-the-spare-node.md.
-        #[test]
-        #[should_panic(expected = "it passes for its predecessor")]
-        fn a_replacement_from_before_a_recovery_has_a_certificate_before_it_has_linked() {
-            let (directory, policy) = super::after_a_recovery();
-            let exempt = directory.machines_without_certificate(&policy);
-            assert!(exempt.is_empty(), "it passes for its predecessor");
-        }
+    #[test]
+    fn a_replacement_from_before_a_recovery_has_a_certificate_before_it_has_linked() {
+        let (directory, policy) = after_a_recovery();
+        let exempt = directory.machines_without_certificate(&policy);
+        assert!(exempt.is_empty(), "it passes for its predecessor");
     }
 }
