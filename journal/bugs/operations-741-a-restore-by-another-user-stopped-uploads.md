@@ -16,6 +16,8 @@ Each new directory and object gets the folder's access. An owner or a group that
 but may write only if the folder admits no others. A denied read is a refusal.
 
 At first that list replaced one that was inherited, which shut out its users. An inherited list now stays: `the_users_in_a_folders_default_access_list_keep_their_access`.
+A model that read this later found that such a list then shut out the folder's owner and group, if it named only the operator. Both are now added to it:
+`a_default_access_list_that_names_only_the_operator_does_not_shut_the_nodes_out` failed without that.
 
 A folder that everyone may enter, on a mount without such lists, must still be restored to by root or its owner, unless the nodes are in its group. The only mode that would let them write lets anyone delete.
 

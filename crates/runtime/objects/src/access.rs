@@ -10,6 +10,8 @@ use rustix::fs::{Gid, Mode, Uid, XattrFlags, fchmod, fchown, fgetxattr, fsetxatt
 pub const OF_DIRECTORY: u32 = 0o3777;
 pub const OF_OBJECT: u32 = 0o644;
 const ACL: &str = "system.posix_acl_access";
+/// Linux's limit for any extended attribute.
+const ACL_BYTES_MAX: usize = 64 << 10;
 const SET_GROUP_ID: u32 = 0o2000;
 
 /// Does what the user and the mount allow. Some mounts have no owners, and only root can give a file away.
@@ -23,8 +25,12 @@ pub fn inherit(new: BorrowedFd, folder: &Path, bits: u32) {
     };
     let has_group = made.st_gid == gid || fchown(new, None, Some(Gid::from_raw(gid))).is_ok();
     let has_owner = made.st_uid == uid || fchown(new, Some(Uid::from_raw(uid)), None).is_ok();
-    // The folder's default list has already said who may do what.
-    if fgetxattr(new, ACL, &mut [0_u8; 0]).is_ok() {
+    // The folder's default list has already said who may do what, but it meant the folder's owner and group.
+    let mut inherited = vec![0; ACL_BYTES_MAX];
+    if let Ok(len) = fgetxattr(new, ACL, &mut inherited[..]) {
+        if !(has_owner && has_group) {
+            let _ = fsetxattr(new, ACL, &naming(&inherited[..len], uid, gid), XattrFlags::empty());
+        }
         return;
     }
     // Whoever the folder lets in must at least be able to read. The objects are encrypted.
@@ -61,4 +67,25 @@ fn acl([owner, own_group, other]: [u32; 3], user: (u32, u32), group: (u32, u32))
         bytes.extend(id.to_le_bytes());
     }
     bytes
+}
+
+/// The access list, in which this user also has the owner's rights and this group the owning group's, unless it
+/// names them already.
+fn naming(acl: &[u8], user: u32, group: u32) -> Vec<u8> {
+    const OWNER: u8 = 1;
+    const OWNING_GROUP: u8 = 4;
+    let (version, entries) = acl.as_rchunks::<8>();
+    let key = |&[tag, _, _, _, id @ ..]: &[u8; 8]| (tag, u32::from_le_bytes(id));
+    let named = entries.iter().filter_map(|&[tag, _, rights, ..]| {
+        let [a, b, c, d] = match tag {
+            OWNER => user.to_le_bytes(),
+            OWNING_GROUP => group.to_le_bytes(),
+            _ => return None,
+        };
+        Some([tag << 1, 0, rights, 0, a, b, c, d])
+    });
+    let mut entries = Vec::from_iter(entries.iter().copied().chain(named));
+    entries.sort_by_key(key);
+    entries.dedup_by_key(|it| key(it));
+    [version, entries.as_flattened()].concat()
 }

@@ -78,11 +78,24 @@ fn an_object_that_may_not_be_read_is_not_called_damaged() {
 
 #[test]
 fn the_users_in_a_folders_default_access_list_keep_their_access() {
-    let (dir, nobody) = (folder_of(0, 0, 0o700), u32::MAX);
-    let entries = [(1, nobody), (2, NODES), (2, OPERATOR), (4, nobody), (16, nobody), (32, nobody)];
+    assert_is_shared(&folder_of(0, 0, 0o700), &[NODES, OPERATOR]);
+}
+
+#[test]
+fn a_default_access_list_that_names_only_the_operator_does_not_shut_the_nodes_out() {
+    assert_is_shared(&folder_of(NODES, 0, 0o700), &[OPERATOR]);
+    assert_is_shared(&folder_of(0, NODES, 0o770), &[OPERATOR]);
+}
+
+/// Names these users in the folder's access lists, and lets first the operator and then the nodes upload.
+fn assert_is_shared(dir: &TempDir, named: &[u32]) {
+    let mut entries = [1, 4, 16, 32].map(|tag| (tag, u32::MAX)).to_vec();
+    entries.extend(named.iter().map(|&user| (2, user)));
+    entries.sort_unstable();
     let entry =
         |(tag, id): (u8, u32)| [[tag, 0, if tag == 32 { 0 } else { 7 }, 0], id.to_le_bytes()];
-    let list = [&2_u32.to_le_bytes()[..], &entries.map(entry).concat().concat()].concat();
+    let mut list = Vec::from(2_u32.to_le_bytes());
+    list.extend(entries.into_iter().flat_map(entry).flatten());
     for name in ["system.posix_acl_access", "system.posix_acl_default"] {
         match rustix::fs::setxattr(dir.path(), name, &list, rustix::fs::XattrFlags::empty()) {
             Err(rustix::io::Errno::NOTSUP) => return,
