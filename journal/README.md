@@ -986,7 +986,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-212](bugs/storage-212-a-lost-end-passes-for-a-tear.md) | A lost end of the log could pass for a tear or an old disk | Fixed |
 | [storage-213](bugs/storage-213-increments-are-stacked-on-a-damaged-checkpoint.md) | A checkpoint that a fetch or `verify` had found damaged still got increments | Fixed |
 | [storage-214](bugs/storage-214-two-replicas-wait-for-each-other-at-a-gaps-end.md) | Two replicas waited for each other if the only whole copy ended at a gap's end | Fixed |
-| [storage-215](bugs/storage-215-many-partitions-outgrow-the-reserve-of-open-files.md) | With many partitions, connections could take the files that the store needs | Partly fixed |
+| [storage-215](bugs/storage-215-many-partitions-outgrow-the-reserve-of-open-files.md) | With many partitions, connections could take the files that the store needs | Fixed |
 | [storage-242](bugs/storage-242-blocks-and-proposals-used-up-the-reserve.md) | Blocks, unblocks and proposals used up the reserve of disk | Fixed |
 | [storage-243](bugs/storage-243-full-disks-refused-the-replay-of-an-opening.md) | Full disks refused the replay of an opening | Fixed |
 | [storage-244](bugs/storage-244-reads-used-up-the-reserve.md) | Reads used up the reserve of disk while a node was down | Fixed |

@@ -1,23 +1,25 @@
 # storage-215: With many partitions, connections could take the files that the store needs
 
-**Status:** Partly fixed. A limit near 4,096 can be too low for a store of many partitions.
+**Status:** Fixed.
 
 **Found by:** A model that read 45a28ac3.
 
 ## How it showed
-By reading. Each file of a checkpoint or a fallback stays open, and with over a dozen partitions that passes the 1,024 that were reserved.
+By reading. Each file of a checkpoint or a fallback stayed open, and with over a dozen partitions that passed the 1,024 that were reserved.
 
 ## Cause
-The reserve was a constant.
+The reserve was a constant, and so was the least limit with which a node starts. A fallback's files stayed open only so that they could be freed gradually,
+and [nothing bounds the number of fallbacks](liveness-82-a-site-keeps-one-fallback-too-many.md), so no reserve was enough.
 
 ## Fix
-It is 160 for each partition, and at least 1,024. Members still get 512 connections, so a node with many partitions and a limit near 4,096 starts as before, and can still run short. The systemd unit allows 524,288.
+A fallback's files are closed, and opened again for its deletion. The reserve and the least limit both grow by 100 for each partition beyond six. `meridian doctor` checks the same figure.
+That figure is counted from the code: 25 files of checkpoint, 32 segments of log, and the rest for the index.
 
-No sharing of such a limit helps, since the store alone can need more. Refusing to start would stop nodes that run well today, in the middle of an upgrade, to prevent a stop that needs three fallbacks in most partitions.
-What is left to try is to close a fallback's files while nothing reads them.
+A first fix only took the reserve from members' connections, so that no node would refuse to start amid an upgrade. But the store alone can need more than the limit.
+A refusal meets one node while an operator watches. Running out would stop a whole site as it catches up.
 
-## Test
-`connections_leave_room_for_the_files_of_every_partition`. `the_least_limit_that_a_node_accepts_has_room_for_the_files_of_every_partition` is expected to fail.
+## Tests
+`fallbacks_keep_no_file_open`, `a_node_starts_only_with_enough_open_files_for_its_partitions`, and `the_least_limit_that_a_node_accepts_has_room_for_the_files_of_every_partition`, which was an expected failure.
 
 ## Cost
-Fewer connections under a low limit, with more than six partitions.
+A data node with more than six partitions and a hard limit near 4,096 must get a higher limit before its upgrade. The systemd unit allows 524,288.

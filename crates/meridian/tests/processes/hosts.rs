@@ -75,3 +75,15 @@ fn connections_cannot_take_the_open_files_that_a_node_needs() {
     let (status, _) = https(&cluster, member(2), "a1", "GET /v1/status", &json!(null)).unwrap();
     assert_eq!(status, 200);
 }
+
+#[test]
+fn a_node_starts_only_with_enough_open_files_for_its_partitions() {
+    let dir = TestDir::new();
+    dir.succeed("lab up --dir . --partitions 8");
+    let mut refused = restart_a1(&dir, "ulimit -n 4096");
+    until(|| refused.0.try_wait().unwrap().is_some() || is_ready(&dir, "a1"));
+    assert!(has_logged(&dir, "at least 4296 open files"));
+
+    let _node = restart_a1(&dir, "ulimit -n 4296");
+    until(|| is_ready(&dir, "a1"));
+}

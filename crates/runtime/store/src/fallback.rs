@@ -20,6 +20,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Weak;
 
 use fs_err::File;
 use ledger::{Epoch, PartitionId};
@@ -32,7 +33,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, Segments};
-use crate::checkpoint::{self, Stack};
+use crate::checkpoint::{self, CheckpointFile, Stack};
 use crate::control::Pacer;
 use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
@@ -67,21 +68,33 @@ type EntryItem = (u64, u64, bool, Vec<u8>, Vec<u8>);
 pub struct Keeper {
     pub wanted: Mutex<Retention>,
     /// Held while one is made or deleted.
-    changing: Mutex<OpenCheckpoints>,
+    changing: Mutex<KeptCheckpoints>,
 }
 
-/// The checkpoint of each fallback that this process has made, by its directory.
+/// The checkpoint of each fallback that this process has made, by its directory. This keeps no file open,
+/// because nothing bounds the number of fallbacks.
 #[derive(Default)]
-struct OpenCheckpoints(BTreeMap<PathBuf, Stack>);
+struct KeptCheckpoints(BTreeMap<PathBuf, (PartitionId, Vec<Weak<CheckpointFile>>)>);
 
-impl OpenCheckpoints {
+impl KeptCheckpoints {
     /// Deletes a fallback while its large files are open, so that the reaper frees them gradually.
     fn remove_dir(&mut self, dir: &Path, reaper: &Reaper) -> io::Result<()> {
-        let log = File::options().write(true).open(dir.join(LOG));
+        let (mut unused, mut in_use) = (vec![dir.join(LOG)], Vec::new());
+        if let Some((partition, files)) = self.0.remove(dir) {
+            for (place, file) in files.iter().enumerate() {
+                // A second handle would let the reaper truncate a file that a peer is still being sent.
+                match file.upgrade() {
+                    Some(file) => in_use.push(file),
+                    None => unused.push(checkpoint::path(dir, partition, place)),
+                }
+            }
+        }
+        let unused =
+            Vec::from_iter(unused.iter().flat_map(|it| File::options().write(true).open(it)));
         remove_dir(dir)?;
         sync_dir(dir.parent().expect("it is in its grant's directory"))?;
-        log.into_iter().for_each(|log| reaper.close(log));
-        self.0.remove(dir);
+        unused.into_iter().for_each(|file| reaper.close(file));
+        drop(in_use);
         Ok(())
     }
 }
@@ -95,7 +108,7 @@ pub fn keep(
     old: Option<&Stack>,
     (new_index, new_epoch): (u64, Epoch),
 ) -> io::Result<()> {
-    let (data_dir, mut open) = (&storage.data_dir, storage.fallbacks.changing.lock());
+    let (data_dir, mut kept) = (&storage.data_dir, storage.fallbacks.changing.lock());
     let wanted = storage.fallbacks.wanted.lock().clone();
     let mut stored = Vec::new();
     for (id, dir) in list(data_dir, partition)? {
@@ -104,21 +117,21 @@ pub fn keep(
             sync_dir(&dir)?;
             stored.push(id);
         } else {
-            open.remove_dir(&dir, &storage.reaper)?;
+            kept.remove_dir(&dir, &storage.reaper)?;
         }
     }
     let old_epoch = old.map(|stack| stack.header().epoch).unwrap_or_default();
     let Changes { make: new, delete } = wanted.before_replacing(&stored, (old_epoch, new_epoch));
     delete
         .into_iter()
-        .try_for_each(|id| open.remove_dir(&dir_of(data_dir, partition, id), &storage.reaper))?;
+        .try_for_each(|id| kept.remove_dir(&dir_of(data_dir, partition, id), &storage.reaper))?;
     let Some(id) = new else { return Ok(()) };
     make(storage, partition, id, old, new_index)?;
     let dir = dir_of(data_dir, partition, id);
     if let Some(old) = old
         && is_finished(&dir)?
     {
-        open.0.insert(dir, old.clone());
+        kept.0.insert(dir, (partition, old.downgrade()));
     }
     Ok(())
 }
@@ -179,12 +192,12 @@ fn write_log(
 
 /// Deletes the fallbacks of the outages that have ended.
 pub fn remove_outdated(storage: &Storage) -> io::Result<()> {
-    let mut open = storage.fallbacks.changing.lock();
+    let mut kept = storage.fallbacks.changing.lock();
     let present = storage.fallbacks.wanted.lock().fallbacks.outage;
     for grant in grants(&storage.data_dir)?.into_iter().filter(|&grant| grant < present) {
         let dir = dir_of_grant(&storage.data_dir, grant);
         fs_err::read_dir(&dir)?
-            .try_for_each(|entry| open.remove_dir(&entry?.path(), &storage.reaper))?;
+            .try_for_each(|entry| kept.remove_dir(&entry?.path(), &storage.reaper))?;
         fs_err::remove_dir(dir)?;
     }
     Ok(())

@@ -10,14 +10,14 @@ use super::{Check, Verdict, gigabytes};
 
 const GB: u64 = 1_000_000_000;
 
-pub(super) fn check(is_witness: bool) -> Vec<Check> {
+pub(super) fn check(is_witness: bool, open_files_needed: u64) -> Vec<Check> {
     let meminfo = fs::read_to_string("/proc/meminfo").unwrap_or_default();
     vec![
         cores(is_witness),
         memory(&meminfo, is_witness),
         ecc("/sys".as_ref()),
         clock(),
-        open_files(),
+        open_files(open_files_needed),
     ]
 }
 
@@ -75,14 +75,14 @@ fn clock() -> Check {
 }
 
 /// A node raises its own limit as far as the hard one.
-fn open_files() -> Check {
+fn open_files(needed: u64) -> Check {
     let limit = getrlimit(Resource::Nofile).maximum;
-    let is_enough = limit.is_none_or(|limit| limit >= server::OPEN_FILES_MIN);
+    let is_enough = limit.is_none_or(|limit| limit >= needed);
     Check::new(
         "open files",
         Verdict::of(is_enough, is_enough),
         limit.map_or("no limit".into(), |limit| limit.to_string()),
-        format!("at least {}, which the systemd unit sees to", server::OPEN_FILES_MIN),
+        format!("at least {needed}, which the systemd unit sees to"),
     )
 }
 

@@ -12,8 +12,8 @@ mod file;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fs_err::File;
@@ -80,6 +80,10 @@ impl Stack {
 
     pub fn files(&self) -> &[Arc<CheckpointFile>] {
         &self.0
+    }
+
+    pub fn downgrade(&self) -> Vec<Weak<CheckpointFile>> {
+        self.0.iter().map(Arc::downgrade).collect()
     }
 
     pub fn len(&self) -> io::Result<u64> {

@@ -111,6 +111,21 @@ fn each_replaced_copy_is_kept_and_a_recovery_keeps_those_before_the_one_that_it_
 }
 
 #[test]
+fn fallbacks_keep_no_file_open() {
+    let (machine, books) = falling_behind();
+    (21..=80).for_each(|index| machine.checkpoint(&books, index));
+    assert_eq!(kept(&machine).len(), 60);
+    // An open file keeps the name under which it was opened.
+    let checkpoints = machine.path("checkpoints").canonicalize().unwrap();
+    wait_until("only the newest checkpoint is open", || {
+        let open =
+            std::fs::read_dir("/proc/self/fd").unwrap().flat_map(|it| it?.path().read_link());
+        let newest = std::fs::read_dir(&checkpoints).unwrap().count();
+        open.filter(|it| it.starts_with(&checkpoints)).count() == newest
+    });
+}
+
+#[test]
 fn the_fallbacks_between_the_first_and_a_recoverable_epoch_are_deleted_even_after_a_restart() {
     let (mut machine, mut books) = falling_behind();
     let mut advance = |machine: &Machine, index| {
