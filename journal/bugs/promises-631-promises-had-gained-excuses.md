@@ -14,4 +14,4 @@
 
 ## Tests
 `wiped_node_copies_the_old_history_before_it_votes` is expected to fail. The last row has no such test, because it needs an earlier release's program. `meridian drill upgrade` shows the stop.
-`meridian bench` says when it has missed the 20 ms. Its exit status stays that of its checks, on which scripts rely.
+`meridian bench` says when it has missed the 20 ms. It also [fails if p99 does](promises-780-a-slow-bench-passed.md).

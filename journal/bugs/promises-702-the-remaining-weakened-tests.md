@@ -17,4 +17,4 @@
 | The black-box check: a sidelined node on full disks | 32 s to return, before its 10 s to answer | The old check was wrong: such a node must answer `retry`, and may stay out for 32 s. Every node still gets the same questions and the same 10 s, and the return is now required too |
 | Tests of a power loss on processes | They first wait for the usual voters | No assertion changed, and they now always reach the situation that they name. What they met only by chance is the script `power_fails_while_a_node_is_sidelined` |
 
-**Not done.** `meridian bench` says when it has missed the 20 ms, but still exits with 0. The Rust checker does not know which acts were approved.
+**Not done.** The Rust checker does not know which acts were approved.

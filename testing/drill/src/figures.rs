@@ -269,6 +269,13 @@ impl Figures {
         }
     }
 
+    /// The aim for any traffic without a fault. One late transfer is only reported, because one hiccup of the
+    /// host is enough for that.
+    pub(crate) fn missed_latency(&self) -> Option<String> {
+        let p99 = self.worst_10s_p99_ms.filter(|&p99| p99 >= ms(LATENCY_LIMIT))?;
+        Some(format!("p99 was {p99:.1} ms in the worst 10 s, and must be under 20 ms"))
+    }
+
     pub fn passed(&self) -> bool {
         self.violations == 0 && self.missed.is_empty() && self.failures.is_empty()
     }

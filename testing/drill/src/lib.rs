@@ -70,6 +70,7 @@ pub fn bench(
     let waits = payrolls.map(Payrolls::finish).transpose()?;
     run.require_pace(Duration::ZERO..span);
     let mut figures = Figures { flood, ..run.finish()? };
+    figures.missed.extend(figures.missed_latency());
     figures.missed.extend(figures.cutoffs.as_ref().and_then(CutoffFigures::missed));
     if let (Some(waits), Some(ordered), Some(p50)) = (waits, ordered_payrolls, figures.p50_ms) {
         figures.payrolls = PayrollFigures::new(waits, ordered, p50);

@@ -24,8 +24,8 @@ use crate::report::Report;
 
 const AFTER_HELP: &str = "\
 The defaults are the contract workload of docs/promises.md, which needs a large machine. The exit
-status is 1 if a promise was broken, a request was never answered, or the cluster fell behind.
-The last line says whether any transfer took 20 ms or more, which does not change the status.
+status is 1 if a promise was broken, a request was never answered, the cluster fell behind, or the
+transfers' p99 was 20 ms or more in any 10 s. The last line says whether even one took that long.
 
 Example:
   meridian bench --rate 5000 --seconds 20 --accounts 100000 --plot latency.svg

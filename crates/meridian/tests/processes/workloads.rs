@@ -86,3 +86,14 @@ fn every_named_shape_gets_right_answers_over_grpc_and_over_http() {
     }
     bench("--protocol http1 --batch 10".into()).keeps_the_promises();
 }
+
+#[test]
+fn a_bench_whose_transfers_take_over_20_ms_does_not_pass() {
+    let dir = TestDir::with_lab();
+    dir.succeed("evict --over-ms 0 --cluster lab.json");
+    dir.succeed("lab degrade a:b --delay-ms 20 --dir .");
+    dir.succeed("lab degrade witness:all --delay-ms 20 --dir .");
+    let words = "bench --cluster lab.json --seconds 3 --rate 500 --accounts 1000";
+    let report = dir.spawn(words).keeps_the_promises();
+    assert!(report["missed"].to_string().contains("must be under 20 ms"), "{report:#}");
+}
