@@ -17,5 +17,12 @@ The drills `long-history` and `object-store-down` failed at a load of 400. Each 
 ## Fix
 The third test has 200 tries.
 
+A small machine could not avoid the first cause with a lower `--rate`: at 3,000 a second, `long-history` failed a healthy cluster after 60 s. That wait now grows as the offered rate falls below 40,000,
+which `a_lighter_load_may_send_as_many_transfers_to_fill_a_segment` checks. At 40,000, as in CI, it is still 60 s.
+
 We tried letting the drills wait longer, and drop their backlog, whenever under half of the load is answered ([the patch](../experiments/starved-drills/wait-for-transfers.patch)). Each then passed alone on one shared core, but both at once had not ended after 720 s.
-A model that read the change pointed out that a stall of the product looks the same as a starved machine. So the drills are as they were.
+A model that read the change pointed out that a stall of the product looks the same as a starved machine. So a cluster that falls behind gets no more time.
+
+## What stays open
+A starved machine still fails both drills at the full rate, through [operations-103](operations-103-twelve-starved-nodes-collapse.md). There is no expected failure, because it would take minutes and depend on the machine.
+We do not know which assertion of `long-history` failed in one earlier run of CI. Three more runs, at a load of about 100 on 32 cores, passed without a violation.

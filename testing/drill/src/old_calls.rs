@@ -9,7 +9,7 @@ use load::{Job, Pace, Request};
 use service::{Caller, StatementQuery};
 use tokio::runtime::Runtime;
 
-use crate::drills::await_status;
+use crate::drills::await_segment;
 use crate::faults::DETECTION_TIME;
 use crate::run::Run;
 
@@ -71,7 +71,7 @@ impl OldCalls {
 /// Waits until every node has deleted the beginning of each archive, and its index has had time to follow.
 pub(crate) fn await_deletion(run: &mut Run) -> Result<()> {
     let lab = run.lab()?;
-    await_status(run, "the oldest records leaving the disks", |_| {
+    await_segment(run, "the oldest records leaving the disks", |_| {
         lab.has_first_segment().is_ok_and(|has| !has)
     })?;
     run.wait(DETECTION_TIME);

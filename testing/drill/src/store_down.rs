@@ -8,7 +8,7 @@ use config::Site;
 use lab::Target;
 use service::{HistoryStatus, Status};
 
-use crate::drills::await_status;
+use crate::drills::{await_segment, await_status};
 use crate::faults::DETECTION_TIME;
 use crate::old_calls::{OldCalls, await_deletion};
 use crate::run::Run;
@@ -19,7 +19,7 @@ pub(crate) fn run(run: &mut Run) -> Result<()> {
     ensure!(run.testbed.cluster.history.is_some(), "this drill needs a lab with object stores");
     let (lab, span, old_calls) = (run.lab()?, run.testbed.settings.span, OldCalls::note(run)?);
     run.wait_until(span / 3);
-    await_status(run, "an upload", |status| uploaded_bytes(status) > 0)?;
+    await_segment(run, "an upload", |status| uploaded_bytes(status) > 0)?;
     let (healthy, objects) = (Duration::ZERO..run.now(), lab.objects_in(Site::A)?);
     run.mark(format!("wiped store a, with {} objects", objects.len()));
     lab.wipe_store(Target::SiteA)?;
@@ -43,7 +43,7 @@ pub(crate) fn run(run: &mut Run) -> Result<()> {
     let (down, uploaded) = (stopped_at..run.now(), uploaded_bytes(&run.status()?));
     run.mark("started both stores");
     lab.start_store(Target::All)?;
-    await_status(run, "uploads going on", |status| uploaded_bytes(status) > uploaded)?;
+    await_segment(run, "uploads going on", |status| uploaded_bytes(status) > uploaded)?;
     run.wait(DETECTION_TIME);
     run.require_pace(healthy.end..run.now());
     run.require(move |timeline| {
