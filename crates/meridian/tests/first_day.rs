@@ -207,6 +207,24 @@ fn each_machine_has_only_the_keys_that_it_needs() {
 }
 
 #[test]
+fn data_that_an_interrupted_pack_has_left_goes_into_no_later_keys_bundle() {
+    let admin = AdminHost::init();
+    let file = |node: &str, name: &str| admin.path(&format!("prod/nodes/{node}/{name}"));
+    // Packing was interrupted for a1 and a2 once their keys were gone, and for a3 just before.
+    for node in ["a1", "a2", "a3"] {
+        fs::copy(file(node, "node.pem"), file(node, "data.packed")).unwrap();
+    }
+    ["a1", "a2"].iter().for_each(|node| fs::remove_file(file(node, "node.key")).unwrap());
+    assert_eq!((admin.run("certs rotate --node a1 --node b1").0, admin.run("pack").0), (0, 0));
+    let has_data = |node| {
+        admin.install(node);
+        admin.path(&format!("{node}/var/lib/meridian/identity")).exists()
+    };
+    assert_eq!(["a1", "a3", "b1"].map(has_data), [false, true, true]);
+    assert!(!file("a2", "data").exists());
+}
+
+#[test]
 fn a_bundle_fits_only_its_own_machine_and_never_replaces_data() {
     let admin = AdminHost::init();
     assert_eq!(admin.run("pack").0, 0);

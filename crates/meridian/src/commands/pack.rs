@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use config::{Cluster, Node};
@@ -35,6 +35,7 @@ pub fn run(Args { names, cluster }: Args) -> Result<Report> {
     // Packing removes the key. On any machine but the one that issues certificates, a node is using
     // that key.
     ensure!(cluster.issued_dir().is_dir(), "run this where the cluster's certificates are issued");
+    cluster.nodes.iter().filter(|node| !node.key.exists()).try_for_each(remove_packed_data)?;
     let nodes: Vec<_> = match names.is_empty() {
         true => cluster.nodes.iter().filter(|node| node.key.exists()).collect(),
         false => names.iter().map(|name| cluster.node(name)).collect::<Result<_, _>>()?,
@@ -68,7 +69,32 @@ fn pack(cluster: &Cluster, node: &Node, path: &Path) -> Result<()> {
     let is_idle =
         node.pid.is_none() && data.as_ref().is_none_or(|directory| directory.try_lock().is_ok());
     ensure!(is_idle, "{} is running from this directory", node.name);
+    remove_packed_data(node)?;
     bundle::write(cluster, node, path)?;
+    if node.data.exists() {
+        config::save_public(&packed_note(node), &fs::read_to_string(&node.cert)?)?;
+    }
     fs::remove_file(&node.key)?;
-    Ok(data.map_or(Ok(()), |_| fs::remove_dir_all(&node.data))?)
+    remove_packed_data(node)
+}
+
+/// It has the certificate with which the data directory was packed, until that directory is gone.
+fn packed_note(node: &Node) -> PathBuf {
+    node.data.with_added_extension("packed")
+}
+
+/// Removes a data directory whose key has left in a bundle. After an interruption, it would otherwise go into the
+/// bundle of the next key, which may be another machine's.
+fn remove_packed_data(node: &Node) -> Result<()> {
+    let Ok(packed_with) = fs::read(packed_note(node)) else { return Ok(()) };
+    if node.key.exists() && fs::read(&node.cert)? == packed_with {
+        return Ok(());
+    }
+    let sync_parent = |path: &Path| File::open(path.parent().unwrap_or(path))?.sync_all();
+    sync_parent(&node.key)?;
+    if node.data.exists() {
+        fs::remove_dir_all(&node.data)?;
+    }
+    sync_parent(&node.data)?;
+    Ok(fs::remove_file(packed_note(node))?)
 }
