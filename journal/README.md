@@ -750,6 +750,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-747](bugs/operations-747-a-lost-object-silenced-the-alerts-on-duties.md) | After a restart, a lost object silenced the alerts on duties | Fixed |
 | [operations-749](bugs/operations-749-a-power-loss-took-the-first-bundles.md) | A power loss after the first `pack` took its bundles | Fixed |
 | [operations-764](bugs/operations-764-undoing-an-eviction-waited-for-a-cut-off-node.md) | `evict --undo` reported an outage if one running node was cut off or revoked | Fixed |
+| [operations-829](bugs/operations-829-an-interrupted-pack-spoilt-the-next-bundle.md) | After an interrupted `pack`, that node's next replacement or rotation failed | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -925,6 +926,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-825](bugs/security-825-one-operator-throttled-every-member.md) | One operator could hold every member to one call a second | Fixed |
 | [security-826](bugs/security-826-machines-that-never-ran-held-up-a-revocation.md) | Machines that never ran kept a revocation from succeeding | Fixed |
 | [security-827](bugs/security-827-one-operator-suspends-every-member.md) | One operator with the role `treasury` can suspend every member | Open |
+| [security-828](bugs/security-828-a-copied-cluster-file-forgot-the-rule.md) | A host forgot its `approvals on` when it got another host's cluster file | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |

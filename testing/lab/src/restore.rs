@@ -13,8 +13,17 @@ use crate::state::State;
 use crate::{Lab, Roster};
 
 /// The files that belong to the cluster, as opposed to the lab.
-const CLUSTER_FILES: [&str; 8] =
-    [CLUSTER_FILE, "ca.pem", "authority", "issued", "members", "nodes", "operator", "sites"];
+const CLUSTER_FILES: [&str; 9] = [
+    CLUSTER_FILE,
+    "lab.two-person",
+    "ca.pem",
+    "authority",
+    "issued",
+    "members",
+    "nodes",
+    "operator",
+    "sites",
+];
 
 impl Lab {
     /// Restores the backup, and starts nothing. If the directory already has a lab, it must be the

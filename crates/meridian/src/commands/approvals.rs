@@ -123,14 +123,10 @@ pub fn run(Args { action }: Args) -> Result<Report> {
 fn switch(operation: AdminOpArgs, is_on: bool) -> Result<Report> {
     let mut cluster = operation.client.cluster_for(Role::Treasury)?;
     let report = operation.submit_change(Change::SetTwoPerson(is_on))?;
-    if report.is_yes() {
-        let saved = cluster.lock_and_reload().and_then(|_lock| {
-            cluster.keeps_two_person = is_on;
-            cluster.save()
-        });
-        if let Err(error) = saved {
-            remark(format!("warning: a restore from this host will not know of this: {error}"));
-        }
+    if report.is_yes()
+        && let Err(error) = cluster.save_two_person(is_on)
+    {
+        remark(format!("warning: a restore from this host will not know of this: {error}"));
     }
     Ok(report)
 }

@@ -205,6 +205,17 @@ fn lose(dir: &TestDir, by_restore: bool, meanwhile: impl FnOnce()) {
 }
 
 #[test]
+fn a_host_remembers_its_two_person_rule_although_it_gets_another_hosts_cluster_file() {
+    let dir = three_banks();
+    lose(&dir, true, || {
+        shell(&dir, "cp lab.json other.json");
+        yes(&dir, "approvals on --timeout 60");
+        shell(&dir, "cp other.json lab.json");
+    });
+    assert_eq!(yes(&dir, "approvals list --timeout 60")["two_person"], true);
+}
+
+#[test]
 fn a_loss_neither_turns_the_two_person_rule_off_nor_revives_a_cancelled_approval() {
     for by_restore in [true, false] {
         let dir = three_banks();

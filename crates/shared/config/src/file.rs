@@ -91,6 +91,7 @@ impl Cluster {
         cluster.file = path::absolute(file).of_file(ACTION, file)?;
         let directory = cluster.directory().to_owned();
         cluster.paths().for_each(|path| *path = directory.join(&path));
+        cluster.keeps_two_person |= cluster.two_person_file().exists();
         Ok(cluster)
     }
 
@@ -126,6 +127,22 @@ impl Cluster {
         }
         let json = serde_json::to_string_pretty(&portable).of_file("write", &self.file)?;
         replace(&self.file, &(json + "\n"), PUBLIC)
+    }
+
+    /// Saves `keeps_two_person`. It is also kept beside the cluster file, which another host's copy may replace.
+    pub fn save_two_person(&mut self, is_on: bool) -> Result<(), Error> {
+        let (_lock, path) = (self.lock_and_reload()?, self.two_person_file());
+        if is_on {
+            replace(&path, "", PUBLIC)?;
+        } else if path.exists() {
+            fs::remove_file(&path).of_file("remove", &path)?;
+        }
+        self.keeps_two_person = is_on;
+        self.save()
+    }
+
+    fn two_person_file(&self) -> PathBuf {
+        self.file.with_extension("two-person")
     }
 
     /// The directory of the cluster file.
