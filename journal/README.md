@@ -494,6 +494,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-812](bugs/clients-812-holds-that-ended-unpaid.md) | After a restore, `transfer` placed an ended hold again, or called it paid | Fixed |
 | [clients-813](bugs/clients-813-a-revision-was-used-again.md) | After a restore, a repeated unblock lifted a newer block | Fixed |
 | [clients-814](bugs/clients-814-two-commands-misread-a-lookup.md) | `batch --dry-run` called a paid row a conflict, and `lookup` called a funding's ID unknown | Fixed |
+| [clients-815](bugs/clients-815-the-steps-dropped-a-holds-replacement.md) | The steps after a loss left the replacement of a voided hold unpaid | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |

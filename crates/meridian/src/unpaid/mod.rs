@@ -41,6 +41,8 @@ const LOOKUPS_IN_FLIGHT: usize = 100;
 const NAMED_MAX: usize = 10;
 const UNUSED: &str = "would be paid now";
 const PAID: &str = "has been paid in this ledger, so its replacement must not be";
+const STILL_HELD: &str = "is still held in this ledger: resend its replacement only once \
+    it is voided or has expired, and do not use that ID up meanwhile";
 const HELD: &str = "was a hold: in the place of step 3, resend the hold and any post or void";
 
 pub struct Unpaid {
@@ -167,13 +169,13 @@ impl Unpaid {
                 Some(PaymentAnswer::Decided { result, .. }) => match result.outcome {
                     StepOutcome::Declined(_) => None,
                     // A hold keeps this answer even after it has ended unpaid.
-                    StepOutcome::Held => paid_or_held(client, step).await?.map(|_| PAID),
+                    StepOutcome::Held => paid_or_held(client, step).await?.map(as_danger),
                     _ => Some(PAID),
                 },
                 Some(PaymentAnswer::Conflict) => paid_or_held(client, step)
                     .await?
                     .filter(|it| self.is_from_earlier_ledger(&it.terms))
-                    .map(|_| PAID),
+                    .map(as_danger),
                 Some(_) => None,
             };
             Ok::<_, CallError>(danger.map(|it| format!("{} {it}", text::of_id(step.payment.id))))
@@ -371,6 +373,11 @@ async fn paid_or_held(
 ) -> Result<Option<PaymentHistory>, CallError> {
     let found = look_up(client, step.payment.id).await?;
     Ok(found.filter(|it| matches!(it.state().outcome, StepOutcome::Settled | StepOutcome::Held)))
+}
+
+/// An open hold's payee may yet resend a lost void, and then the replacement must be paid.
+fn as_danger(paid_or_held: PaymentHistory) -> &'static str {
+    if paid_or_held.state().outcome == StepOutcome::Held { STILL_HELD } else { PAID }
 }
 
 async fn look_up(client: &Client, id: TransferId) -> Result<Option<PaymentHistory>, CallError> {

@@ -506,6 +506,22 @@ fn a_voided_hold_is_not_called_paid_if_it_is_kept_nor_placed_again_unasked_if_it
 }
 
 #[test]
+fn a_hold_whose_void_is_lost_is_not_called_paid() {
+    let dir = lab_where_account_12_has(900);
+    let id = "0c0ffee0-0000-4000-8000-000000000001 --cluster lab.json --timeout 60";
+    let pay = format!("transfer --member 7 --debit 12 --credit 34 --amount 50 --id {id}");
+    let (hold, void) = (format!("{pay} --hold-seconds 6000"), format!("void {id} --member 8"));
+    for words in [&hold, "backup take --to backups --cluster lab.json", &void] {
+        dir.succeed(words);
+    }
+    assert_eq!(dir.spawn(&pay).finish().1["outcome"], "conflict");
+    dir.succeed("lab restore --from backups --dir .");
+    dir.refuse(&hold, "is still held");
+    dir.succeed(&void);
+    dir.succeed(&hold);
+}
+
+#[test]
 fn a_repeated_unblock_does_not_lift_a_block_that_has_its_revision_after_a_restore() {
     let dir = lab_where_account_12_has(900);
     let block = "accounts block 12 --member 7 --cluster lab.json --timeout 60";
