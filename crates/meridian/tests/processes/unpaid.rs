@@ -374,6 +374,20 @@ fn a_retry_without_its_reference_does_not_get_a_settled_transfer_called_unpaid()
 }
 
 #[test]
+fn a_conflict_with_linked_legs_is_not_paid_and_spares_the_owner_of_its_id() {
+    let dir = three_banks();
+    let words = "transfer --member 7 --debit 1 --credit 2 --amount 50 --cluster lab.json \
+        --timeout 60 --id 0c0ffee0-0000-4000-8000-000000000001";
+    let [original, conflict] = [1, 2].map(|fee| format!("{words} --linked 3:{fee}"));
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed(&original);
+    assert_eq!(dir.spawn(&conflict).finish().1["outcome"], "conflict");
+    dir.succeed("lab restore --from backups --dir .");
+    dir.refuse(&conflict, "would be paid now");
+    dir.succeed(&original);
+}
+
+#[test]
 fn the_rows_after_a_forbidden_one_count_against_a_rate_limit_only_once() {
     let dir = lab_where_account_12_has(900);
     dir.succeed("limits set 7 --transfers 10 --cluster lab.json");
