@@ -17,7 +17,7 @@ from log_files import records_in
 RELEASE = "*" if "FAULTDISK_CUTS" in os.environ else "d1827beb"
 FROZEN = sorted(Path(__file__).parents[1].glob(f"frozen/{RELEASE}/seasoned.tar.xz"))
 # Their migration changes nothing, so there is nothing to cut off.
-HAVE_THIS_FORMAT = ["195606a9", "c7655730"]
+HAVE_THIS_FORMAT = ["195606a9", "c7655730", "4702c5b8"]
 # It has checkpoints, a fallback and a recovery's plan.
 NODE = "b1"
 
