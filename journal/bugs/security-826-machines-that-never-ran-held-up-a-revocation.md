@@ -19,7 +19,7 @@ A first version also left out the machines that a status did not list, which thr
 The revocation of a node's key still waits for every machine that is not named with `--stopped`. One that has just been installed could be deceived by that key.
 
 ## Tests
-`machines_that_an_operator_adds_and_never_starts_do_not_hold_up_its_revocation` runs real processes, and failed without the fix. No test covers the stricter rule of a node that is out of touch.
+`machines_that_an_operator_adds_and_never_starts_do_not_hold_up_its_revocation` runs real processes, and failed without the fix. So did `machines_without_a_replica_do_not_vouch_for_an_operator`.
 On a lab with 56 such machines, and all six true ones told to leave, a revocation took 9 s. The ledger served throughout, and after a power loss.
 
 ## Cost

@@ -829,6 +829,21 @@ fn two_operators_agree_on_a_revocation_by_name_although_their_hosts_know_other_g
     assert_eq!(revoke("bob", ranges(&later)), 409, "Alice's request has been used twice");
 }
 
+/// A revocation can succeed without the six machines that are left here, although they are most of the eleven.
+#[test]
+fn machines_without_a_replica_do_not_vouch_for_an_operator() {
+    let house = House(TestDir::new());
+    house.0.succeed("lab up --dir . --sample 10 --machines 5 --partitions 1");
+    let replicas = house.yes("status")["partitions"][0]["replicas"].take();
+    let replicas: Vec<String> = serde_json::from_value(replicas).unwrap();
+    for node in replicas[2..].iter().map(String::as_str).chain(["witness"]) {
+        house.lab(&[&format!("kill {node}")]);
+    }
+    let cluster = house.0.cluster();
+    let amend = || https_once(&cluster, Caller::Operator, &replicas[0], "POST /v1/policy", "{}");
+    until(|| amend().unwrap().1.contains("out_of_touch"));
+}
+
 #[test]
 fn a_machine_without_a_replica_demands_a_second_operator_only_under_the_rule() {
     let house = House(TestDir::new());
