@@ -1,6 +1,6 @@
 # replication-531: Two reverted machines can lose a transfer, and a reverted leader gives early times
 
-**Status:** The early time is fixed if the wall clock goes on. The rest is open. Both take a revert with memory that loses under a second, on a hypervisor without a generation counter.
+**Status:** One machine's early time is fixed, from rules 8 if its wall clock goes back too. The rest is open. Both take a revert with memory that loses under a second, on a hypervisor without a generation counter.
 
 **Found by:** The model that built [wide quorums](../decisions/530-wide-quorums.md), in the simulator.
 
@@ -29,22 +29,25 @@ A node takes a leap of its wall clock for a fault until two others agree with it
 
 A correction now also lifts the limit of one drop of the readings a second, because taking the snapshot may have paused the machine.
 A time is still at most 200 ms ahead of the median. After a leap, an epoch may wait for the next reports.
-If every machine's timers stand still together, no clock is left to agree with the leap. That looks like [a step of every wall clock](ledger-442-small-jumps-pass-the-promised-200-ms.md), and times stay early, as before.
+If every machine's timers stand still together, no clock is left to agree with the leap. Times then stay early, and steps whose deadline lies in between get `retry`.
+**No rule can avoid that.** Let every timer stop for 900 ms while the wall clocks go on, or let [every wall clock step](ledger-442-small-jumps-pass-the-promised-200-ms.md) 900 ms ahead in an instant. Every machine reads and receives the same in both cases.
+The first needs the wall clocks' time, and in the second a time may be at most 200 ms ahead of the timers'.
 
 ## If the wall clock goes back too
-Nothing on the machine then shows that time has passed, and it stamps entries by its wrong clock until its peers' reports arrive. That is open, and its script fails 15 of 30 seeds. We built these:
+Nothing on the machine then shows that time has passed, and it stamps entries by its wrong clock until its peers' reports arrive. Its script failed 15 of 30 seeds. We first built these:
 
 | Attempt | That script fails | Why it is not in use |
 |---|---|---|
 | [Followers drop an append](../experiments/early-time/followers-refuse.patch) whose header names a heartbeat of theirs that is over 100 ms old (`REFUSE=1`) | 15 | The leader sends the same entry again |
 | The same, and a process begins again after losing 100 ms (`AGAIN=1` too) | 0 | A follower cannot tell a revert from a queue. Three scripts with a slow link or machine then fail in each of three seeds, and in a fourth a slow site did not vote again |
-| [The leader logs a command only after a round trip](../experiments/early-time/leader-probes.patch) that shows a peer's clock in step, and waits 200 ms if one is not | 0 | See below |
+| [The leader logs a command only after a round trip](../experiments/early-time/leader-probes.patch) that shows a peer's clock in step, and waits 200 ms if one is not | 0 | A jump of one peer's clocks paused the ledger |
 
-**The last one works, and is left to finish.** Earlier nodes do not answer its probe, so it needs a new protocol or new rules. Every call would wait for one more round trip within the site, with up to ten more packets, which we did not measure.
-A jump of one peer's clocks would pause the ledger. Eight scripts about forks no longer reach their situation. Too little time was left to test such a change to every commit.
+[Decision 790](../decisions/790-a-leader-probes-a-peers-clock.md) finishes the last one, and has its cost. A peer that has lost the same time still vouches for the leader, until the other site's reports arrive.
 
 ## Tests
 `reverted_leader_gives_no_early_settlement_time` and `leader_that_is_reverted_by_any_short_time_gives_no_early_one` each fail in 3 seeds of 6 without the fix.
 The scripts that revert a machine across a cut no longer excuse early times, and `reverted_machine_is_in_two_majorities_of_the_only_site` then fails in 5. No real virtual machine was reverted.
 
-`two_reverted_machines_are_all_that_two_quorums_share` and `leader_that_is_reverted_with_its_wall_clock_gives_no_early_time` are expected to fail.
+`leader_that_is_reverted_with_its_wall_clock_gives_no_early_time` passes 30 of 30 seeds with the probes.
+
+`two_reverted_machines_are_all_that_two_quorums_share` and `timers_that_all_stand_still_together_give_no_early_time` are expected to fail.

@@ -32,7 +32,8 @@ impl Rules {
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
-    pub const NEWEST: Self = Self::V7;
+    pub const V8: Self = Self(8);
+    pub const NEWEST: Self = Self::V8;
 
     /// The rules that bring holds, references, deadlines, linked legs and returns, and the calls with
     /// which a member and the house run their day.
@@ -44,6 +45,9 @@ impl Rules {
     /// The rules that record every act of an operator, keep the audit log in the archive, and bring the
     /// two-person rule.
     pub const OVERSIGHT: Self = Self::V4;
+
+    /// The rules under which every node answers a leader's probe of its clock.
+    pub const CLOCK_PROBES: Self = Self::V8;
 
     pub const fn get(self) -> u8 {
         self.0

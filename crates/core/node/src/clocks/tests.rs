@@ -843,6 +843,14 @@ fn a_lone_site_checks_each_step_with_the_witness_however_long_that_has_been_sile
 }
 
 #[test]
+fn timers_that_all_stand_still_together_let_no_deadline_pass() {
+    for gained_ms in [-900, -3_000] {
+        Cluster { witness_lead_ms: None, gained_ms, ..Cluster::start([0; 6]) }
+            .expect_no_wrong_outcome();
+    }
+}
+
+#[test]
 fn correcting_a_clock_does_not_let_the_others_wrong_time_past_the_witness() {
     let mut cluster = Cluster::start([0; 6]);
     (cluster.leads_ms, cluster.nodes) = ([DAY; 6], [(); 6].map(|()| Some(Clocks::new(2))));
@@ -865,6 +873,15 @@ mod known_issues {
     fn a_witness_that_was_suspended_with_both_its_clocks_delays_no_lone_site() {
         let (witness_lead_ms, witness_gained_ms) = (Some(-3_000), -3_000);
         Cluster { witness_lead_ms, witness_gained_ms, ..Cluster::left_alone() }.expect(0, None);
+    }
+
+    /// The nodes see the same if every wall clock has stepped ahead, and must then not follow.
+    #[test]
+    #[should_panic(expected = "the time is off by -")]
+    fn timers_that_all_stand_still_together_give_no_early_time() {
+        let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::start([0; 6]) };
+        cluster.gained_ms = -900;
+        cluster.expect(0, None);
     }
 
     /// The nodes see the same if their clocks are right, and the delay is longer in the other direction.
