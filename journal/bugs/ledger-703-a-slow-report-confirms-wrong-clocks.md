@@ -1,6 +1,6 @@
 # ledger-703: One slow report confirmed a site's wrong clocks
 
-**Status:** Fixed, unless a site starts wrong and has heard no other location within 200 ms since. It was a wrong answer.
+**Status:** Fixed, but for the times of a site that starts wrong and has heard no other location within 200 ms since. It was a wrong answer.
 
 **Found by:** A model acting as a tester, on real processes.
 
@@ -14,7 +14,12 @@ A site that has been contradicted has no time while slow reports would hide that
 **Tests.** `slow_reports_neither_confirm_a_sites_wrong_clocks_nor_hide_prompt_ones` and `slow_reports_do_not_choose_between_the_only_two_prompt_clocks` failed without the fix.
 A random search of 6,000 sequences of faults then found the case in `a_slow_answer_of_the_witness_confirms_no_jump_back`.
 
-**What remains, and why.** A site that has only ever had slow reports can be wrong by up to their round trip. A right site gets the same reports if the delay is in the other direction, and must serve.
-`a_site_that_starts_wrong_and_hears_only_slow_reports_decides_no_deadline` is expected to fail.
+**A site that has only ever had slow reports** can be wrong by up to their round trip. It now answers `retry` to each step whose deadline or expiry lies within that.
+`a_site_that_has_heard_only_slow_reports_doubts_every_time_within_their_round_trip` shows it. It was not run on real processes.
+
+**What remains, and why.** Its settlement times are still that wrong, so a fast site ends a hold that early. Take a right site whose messages need 1.5 s each way, and a site that is 0.9 s fast, whose messages need 2.4 s out and 0.6 s back.
+Each reads and receives the same. The first must use its own time, since right clocks must give a right one, and the second may be at most 200 ms ahead.
+`a_site_that_starts_wrong_and_hears_only_slow_reports_gives_no_late_time` is expected to fail.
 
 **Cost.** With wrong clocks in one site, a slow link and no prompt witness, the ledger waits. The status says for what.
+While a site hears only slow reports, a payment whose deadline is nearer than their round trip may be unable to settle. Beside a slow witness, that also hits a site whose clocks were once confirmed.

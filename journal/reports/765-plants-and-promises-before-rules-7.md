@@ -8,7 +8,7 @@ At `8cf96e49`, each plant was tried against the script or the test that it names
 | One | It no longer compiled, so none could run | Mended |
 | Ten | A wide quorum made up for them in their scripts | Those now run with bare majorities, and catch them |
 | One | A later check value stopped it in its test | A new test needs its own check |
-| Two | Their scripts miss their setup at one seed of 20, without any plant | Left as it is. So the suite still ends with a failure |
+| Two | Their scripts miss their setup at one seed of 20, without any plant | One did not wait for a slow lookup, and now does. The other's miss did not recur in 40 runs |
 
 ## The promises
 A model that wrote none of the code recorded 132,727 requests to `c7655730` under faults, and 903,500 submissions of 200,000 IDs. No transfer was lost or paid twice.

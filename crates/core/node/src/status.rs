@@ -175,7 +175,7 @@ pub(crate) fn status(
         partitions: partitions.collect(),
         waiting_for: awaited_clocks
             .chain(overview.waiting_for)
-            .chain(clocks.doubt(now).map(Doubt::awaited))
+            .chain(clocks.doubt_for_steps(now).filter(Doubt::is_reported).map(Doubt::awaited))
             .collect(),
     }
 }

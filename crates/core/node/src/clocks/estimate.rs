@@ -41,7 +41,7 @@ impl Heard {
         time.0.saturating_sub(self.time.0) < TOLERANCE_MS + self.slack_ms.unwrap_or(0)
     }
 
-    fn latest(&self) -> Timestamp {
+    pub fn latest(&self) -> Timestamp {
         later(self.time, self.slack_ms.unwrap_or(0))
     }
 
@@ -202,6 +202,7 @@ pub(super) enum Cause {
     SitesDisagree,
     ClocksJumped,
     LedgerIsAhead,
+    ReportsAreSlow,
 }
 
 impl Doubt {
@@ -212,7 +213,7 @@ impl Doubt {
         // A hold that began at too early a time would expire as soon as the clocks were set right.
         matches!(step.action, StepAction::Hold(..))
             && self.span.is_disputed()
-            && self.cause != Cause::LedgerIsAhead
+            && matches!(self.cause, Cause::SitesDisagree | Cause::ClocksJumped)
             || step.deadline().or(expires).is_some_and(is_in_span)
     }
 
@@ -224,6 +225,10 @@ impl Doubt {
         self.concerns(step, basis.filter(|_| step.ends_a_hold()).and_then(|it| it.expires))
     }
 
+    pub fn is_reported(&self) -> bool {
+        self.span.is_disputed()
+    }
+
     /// What the status says that such steps wait for.
     pub fn awaited(self) -> String {
         let seconds = self.span.width_ms() / 1_000;
@@ -233,6 +238,9 @@ impl Doubt {
             ),
             Cause::ClocksJumped => format!(
                 "the clocks to be set right; most have jumped by {seconds} s, so holds, and steps whose time may have passed, get retry. If they are right, restart two data nodes"
+            ),
+            Cause::ReportsAreSlow => format!(
+                "a prompt report of another location's clock; they take {seconds} s, so steps whose time is that near get retry"
             ),
             Cause::LedgerIsAhead => format!(
                 "the clocks to reach the ledger's time, which is {seconds} s ahead; steps whose time lies in between get retry"

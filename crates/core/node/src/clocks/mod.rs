@@ -615,7 +615,7 @@ impl Clocks {
         Some(own.max(earliest).min(later(earliest.min(reported), LEAD_MAX_MS)))
     }
 
-    pub fn doubt(&self, now: Time) -> Option<Doubt> {
+    fn doubt(&self, now: Time) -> Option<Doubt> {
         let (estimate, cause) = self.estimate(now)?;
         let cause = if estimate.is_disputed() { cause } else { Cause::LedgerIsAhead };
         let span = Estimate { latest: estimate.latest.max(self.ledger_time), ..estimate };
@@ -626,9 +626,21 @@ impl Clocks {
     pub fn doubt_for_steps(&self, now: Time) -> Option<Doubt> {
         self.doubt(now).or_else(|| {
             let (earliest, (estimate, cause)) = (self.entry_time(now)?, self.estimate(now)?);
-            (estimate.latest > later(earliest, SKEW_MAX_MS))
-                .then_some(Doubt { span: Estimate { earliest, ..estimate }, cause })
+            let span = Estimate { earliest, ..estimate };
+            if let Some(slow) = self.only_evidence_for(earliest, now) {
+                let span = span.with(slow.time).with(slow.latest());
+                return Some(Doubt { span, cause: Cause::ReportsAreSlow });
+            }
+            (span.latest > later(earliest, SKEW_MAX_MS)).then_some(Doubt { span, cause })
         })
+    }
+
+    /// The quickest report from another location that fits this time, if nothing but slow ones speaks for it.
+    /// The true time may be anywhere within its round trip.
+    fn only_evidence_for(&self, time: Timestamp, now: Time) -> Option<Heard> {
+        let other_site = self.other_site().map(|it| self.hear(it, Reading::believed, now));
+        let fitting = other_site.chain(self.hear_witness(now)).filter(|it| it.allows(time));
+        fitting.min_by_key(|it| it.slack_ms).filter(|it| !it.is_prompt() && !self.is_confirmed)
     }
 
     /// How many milliseconds the data node's wall clock is ahead of the time that the ledger goes by.

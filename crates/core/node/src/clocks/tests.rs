@@ -767,6 +767,23 @@ fn slow_reports_neither_confirm_a_sites_wrong_clocks_nor_hide_prompt_ones() {
 }
 
 #[test]
+fn a_site_that_has_heard_only_slow_reports_doubts_every_time_within_their_round_trip() {
+    for lead_ms in [900, -900] {
+        let witness_link = Time::from_secs(3);
+        let mut cluster = Cluster { witness_link, ..Cluster::start_alone(lead_ms) };
+        cluster.run();
+        for clocks in cluster.nodes.iter().flatten() {
+            let span = clocks.doubt_for_steps(cluster.now).expect("it has a doubt").span;
+            assert!((span.earliest..=span.latest).contains(&cluster.true_time()));
+        }
+    }
+    let mut confirmed = Cluster { link: Time::from_secs(3), ..Cluster::start([0; 6]) };
+    confirmed.witness_lead_ms = None;
+    confirmed.run();
+    assert!(confirmed.nodes.iter().flatten().all(|it| it.doubt_for_steps(confirmed.now).is_none()));
+}
+
+#[test]
 fn slow_reports_do_not_choose_between_the_only_two_prompt_clocks() {
     let mut cluster = Cluster::start([0, -900, 0, 0, 0, 0]);
     (cluster.nodes[2], cluster.link, cluster.witness_lead_ms) = (None, Time::from_secs(3), None);
@@ -887,7 +904,7 @@ mod known_issues {
     /// The nodes see the same if their clocks are right, and the delay is longer in the other direction.
     #[test]
     #[should_panic(expected = "the time is off by")]
-    fn a_site_that_starts_wrong_and_hears_only_slow_reports_decides_no_deadline() {
+    fn a_site_that_starts_wrong_and_hears_only_slow_reports_gives_no_late_time() {
         Cluster { witness_link: Time::from_secs(3), ..Cluster::start_alone(900) }
             .expect_no_wrong_outcome();
     }
