@@ -21,7 +21,7 @@ One operator can raise any limit, and keep three members at lower ones at a time
 | Three for each operator, announced first like a revocation | Each side of a cut would grant three |
 | **Three for each operator, counted whenever the policy is read** | Built |
 
-A limit that was lowered alone bears the one before it, as `lowered_from`. If nodes took more than three at the same moment, the earlier limits stay in force for all but the three lowest-numbered members.
+A limit that was lowered alone bears the one before it, as `lowered_from`. If nodes took more than three at the same moment, the earlier limits stay in force for all but three members ([security-860](security-860-a-new-default-undid-a-members-limit.md) says which).
 `meridian limits show` has what is in force. Limits from before the rule or this release count as agreed.
 
 ## Tests

@@ -661,6 +661,35 @@ fn a_second_operator_confirms_a_limit_once_and_that_uses_up_no_allowance() {
 }
 
 #[test]
+fn a_change_of_the_default_leaves_each_members_own_limit_in_force() {
+    let house = House::under_the_rule();
+    let lower_default = || {
+        house.limit_needs_a_second("set default --reads 1 --as alice");
+        house.yes("limits set default --reads 1 --as bob");
+    };
+    for member in [1, 2, 7] {
+        house.yes(&format!("limits set {member} --reads 5000 --as alice"));
+    }
+    lower_default();
+    assert_eq!([7, 8].map(|it| house.is_throttled(it)), [false, true]);
+
+    for member in [1, 2, 7, 8] {
+        house.yes(&format!("limits set {member} --reads 2 --as bob"));
+    }
+    for member in ["1", "2", "8", "default"] {
+        house.yes(&format!("limits clear {member} --as alice"));
+    }
+    assert_eq!([7, 8].map(|it| house.is_throttled(it)), [true, false]);
+
+    // Under a low default the three cleared limits count again, and this would be a fourth.
+    house.yes("limits set 7 --reads 1 --as alice");
+    house.limit_needs_a_second("set default --reads 1 --as alice");
+    house.0.refuse("limits set default --reads 1 --as bob --cluster lab.json", "for member 8");
+    house.yes("limits clear 8 --as bob");
+    lower_default();
+}
+
+#[test]
 fn one_operator_cannot_stop_the_ledger_with_an_eviction_and_revocations() {
     let house = House::under_the_rule();
     house.yes("evict b --as alice");

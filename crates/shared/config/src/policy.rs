@@ -177,7 +177,7 @@ pub struct LimitSet {
     pub set: Stamp,
     pub limit: Limit,
     /// The limit before this operator lowered it alone, under the two-person rule. It still applies if the
-    /// operator has done so to three members with lower numbers.
+    /// operator has done so to three other members, and those limits are in force.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lowered_from: Option<Limit>,
 }
