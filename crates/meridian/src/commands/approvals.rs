@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use client::{AccountsFile, Proposal, Proposals};
 use ledger::{Change, ProposalNumber};
 use serde_json::json;
@@ -122,9 +122,21 @@ pub fn run(Args { action }: Args) -> Result<Report> {
 /// This host remembers the switch, because a restore or a recovery may lose it.
 fn switch(operation: AdminOpArgs, is_on: bool) -> Result<Report> {
     let mut cluster = operation.client.cluster_for(Role::Treasury)?;
+    let (may_be_old, timeout) = (operation.id.is_some(), operation.client.timeout());
     let report = operation.submit_change(Change::SetTwoPerson(is_on))?;
+    let mut remember = || {
+        // A repeated ID gets its first answer, although the rule may have been turned on again since.
+        if may_be_old && !is_on {
+            let list = block_on(Proposals { cluster: &cluster, timeout }.list())?;
+            if list.ok().context("no node says that the rule is still off")?.two_person {
+                remark("warning: the two-person rule has been turned on again since");
+                return Ok(());
+            }
+        }
+        anyhow::Ok(cluster.save_two_person(is_on)?)
+    };
     if report.is_yes()
-        && let Err(error) = cluster.save_two_person(is_on)
+        && let Err(error) = remember()
     {
         remark(format!("warning: a restore from this host will not know of this: {error}"));
     }

@@ -216,6 +216,18 @@ fn a_host_remembers_its_two_person_rule_although_it_gets_another_hosts_cluster_f
 }
 
 #[test]
+fn an_old_approvals_off_that_is_repeated_does_not_make_a_host_forget_the_rule() {
+    let dir = three_banks();
+    let off = "approvals off --id 0c0ffee0-0000-4000-8000-000000000001 --timeout 60";
+    yes(&dir, off);
+    lose(&dir, true, || {
+        yes(&dir, "approvals on --timeout 60");
+        assert_eq!(yes(&dir, off)["replayed"], true);
+    });
+    assert_eq!(yes(&dir, "approvals list --timeout 60")["two_person"], true);
+}
+
+#[test]
 fn a_loss_neither_turns_the_two_person_rule_off_nor_revives_a_cancelled_approval() {
     for by_restore in [true, false] {
         let dir = three_banks();
