@@ -225,6 +225,20 @@ fn data_that_an_interrupted_pack_has_left_goes_into_no_later_keys_bundle() {
 }
 
 #[test]
+fn an_install_that_was_killed_while_it_moved_the_data_says_to_keep_the_bundle() {
+    let admin = AdminHost::init();
+    assert_eq!(admin.run("pack").0, 0);
+    fs::copy(admin.path("prod/bundles/a1.tar"), admin.path("copy.tar")).unwrap();
+    admin.install("a1");
+    let data = admin.path("a1/var/lib/meridian");
+    fs::create_dir(data.join("unpacking")).unwrap();
+    fs::rename(data.join("identity"), data.join("unpacking/identity")).unwrap();
+    admin.refuses("install copy.tar --root a1", "Keep the bundle");
+    fs::rename(data, admin.path("away")).unwrap();
+    assert_eq!(admin.run("install copy.tar --root a1").0, 0);
+}
+
+#[test]
 fn a_bundle_fits_only_its_own_machine_and_never_replaces_data() {
     let admin = AdminHost::init();
     assert_eq!(admin.run("pack").0, 0);

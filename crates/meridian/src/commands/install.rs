@@ -26,6 +26,8 @@ const USER: &str = "meridian";
 const UNPACKING: &str = "unpacking";
 /// Where the bundle's other files are unpacked, beside /etc/meridian.
 const UNPACKING_FILES: &str = "etc/meridian.unpacking";
+/// The file that makes a data directory complete.
+const IDENTITY: &str = "identity";
 const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
 const PRIVATE: u32 = 0o700;
@@ -174,10 +176,17 @@ fn check_is_empty(data: &Path) -> Result<()> {
     let names =
         fs::read_dir(data)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
     let is_empty = names.iter().all(|name| name == "lost+found" || name == UNPACKING);
+    let has = |name| names.iter().any(|it| it == name);
+    ensure!(
+        is_empty || has(IDENTITY) || !has(UNPACKING),
+        "an interrupted install has left part of its data in {}. Keep the bundle, move that \
+         directory's contents away, and install again",
+        data.display()
+    );
     ensure!(
         is_empty,
         "{} is not empty, and installing never replaces data. If this bundle is already \
-         installed, delete the bundle",
+         installed, see that the user {USER} owns all of that directory, and delete the bundle",
         data.display()
     );
     Ok(())
@@ -249,7 +258,7 @@ fn write_atomically(path: &Path, bytes: &[u8], mode: u32, owner: Option<&str>) -
 /// identity, so an interrupted move is never mistaken for complete data.
 fn move_in(initial_data: &Path, data: &Path) -> Result<()> {
     let mut entries = fs::read_dir(initial_data)?.collect::<io::Result<Vec<_>>>()?;
-    entries.sort_by_key(|entry| entry.file_name() == "identity");
+    entries.sort_by_key(|entry| entry.file_name() == IDENTITY);
     let disk = File::open(data)?;
     for entry in entries {
         rustix::fs::syncfs(&disk)?;

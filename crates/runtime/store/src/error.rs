@@ -85,10 +85,12 @@ pub enum Error {
         "old records of {0} are in object storage, and the cluster file names no store; put its `history` back"
     )]
     NoStores(PathBuf),
-    #[error("the disk under {dir} is full; free some space and start the node again ({cause})")]
+    #[error(
+        "the disk under {dir} is full; free some space, and run the node or the command again ({cause})"
+    )]
     Full { dir: PathBuf, cause: io::Error },
     #[error(
-        "cannot use the data directory {dir}; check its disk and permissions, and start the node again ({cause})"
+        "cannot use the data directory {dir}; check its disk and permissions, and run the node or the command again ({cause})"
     )]
     Disk { dir: PathBuf, cause: io::Error },
 }
