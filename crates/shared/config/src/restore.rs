@@ -41,6 +41,7 @@ impl Cluster {
         cluster.id = new_ledger_id(cluster.lost_ledger);
         (cluster.predecessor, cluster.origin) = (Some(backed_up), Some(origin));
         cluster.keeps_two_person = predecessor.is_some_and(|it| it.keeps_two_person);
+        cluster.filter_memory_mib = predecessor.and_then(|it| it.filter_memory_mib);
         match predecessor.filter(|_| origin == Origin::Restore) {
             Some(predecessor) => {
                 cluster.inherit(predecessor)?;

@@ -433,19 +433,28 @@ fn the_keys_of_an_abandoned_restore_are_still_refused_after_a_recovery() {
     }
 }
 
+fn restored(old: &Cluster, to: &std::path::Path, policy: &meridian_config::Policy) -> Cluster {
+    // Each ledger's ID must be of a later millisecond than the last.
+    std::thread::sleep(std::time::Duration::from_millis(2));
+    let (file, placement) = (to.join("cluster.json"), old.placement().unwrap());
+    let (backed_up, origin) =
+        (Predecessor { ledger: old.id, loss: Loss::Unknown }, meridian_config::Origin::Restore);
+    Cluster::create_successor(&file, placement, plans(), backed_up, origin, Some(old), policy)
+        .unwrap()
+}
+
+#[test]
+fn a_restore_keeps_the_memory_for_filters() {
+    let (directory, mut old) = create();
+    old.filter_memory_mib = Some(9_000);
+    let new = restored(&old, &directory.path().join("new"), &Default::default());
+    assert_eq!(Cluster::load(&new.file).unwrap().filter_memory_mib, Some(9_000));
+}
+
 #[test]
 fn a_later_restore_still_refuses_the_revoked_key_of_an_abandoned_one() {
     let ((directory, old), bank) = (create(), Identity::Member(7.try_into().unwrap()));
-    let restore = |name: &str, policy: &meridian_config::Policy| {
-        // Each ledger's ID must be of a later millisecond than the last.
-        std::thread::sleep(std::time::Duration::from_millis(2));
-        let (file, placement) =
-            (directory.path().join(name).join("cluster.json"), old.placement().unwrap());
-        let (backed_up, origin) =
-            (Predecessor { ledger: old.id, loss: Loss::Unknown }, meridian_config::Origin::Restore);
-        Cluster::create_successor(&file, placement, plans(), backed_up, origin, Some(&old), policy)
-            .unwrap()
-    };
+    let restore = |name, policy: &_| restored(&old, &directory.path().join(name), policy);
     let mut policy = meridian_config::Policy::default();
     let mut abandoned = restore("abandoned", &policy);
     abandoned.issue(&[bank.clone()].into(), None).unwrap();
@@ -460,6 +469,26 @@ fn a_later_restore_still_refuses_the_revoked_key_of_an_abandoned_one() {
 
 mod known_issues {
     use super::*;
+
+    /// The second restore is given the file and the backup of the first ledger.
+    #[test]
+    #[should_panic(expected = "a key that was never revoked is refused")]
+    fn a_restore_from_an_old_file_keeps_the_keys_of_a_ledger_that_served_in_between() {
+        let ((directory, old), bank) = (create(), Identity::Member(7.try_into().unwrap()));
+        let mut policy = meridian_config::Policy::default();
+        let stamp = meridian_config::Stamp { at_ms: 0, by: Default::default() };
+        policy.revoked.insert(old.generations([]).unwrap().all_of(&bank), stamp);
+        // A ledger of the next two milliseconds does not look later.
+        std::thread::sleep(std::time::Duration::from_millis(3));
+        let mut served = restored(&old, &directory.path().join("served"), &policy);
+        served.issue(&[bank.clone()].into(), None).unwrap();
+        let key = Certificate::load(&served.files_of(&bank).unwrap().cert).unwrap();
+        let new = restored(&old, &directory.path().join("new"), &policy);
+        assert!(!policy.is_revoked(key.serial));
+        let is_refused = policy.has_revoked_by_name(&bank)
+            && policy.is_of_abandoned_ledger(&key, new.id, &new.recoveries);
+        assert!(!is_refused, "a key that was never revoked is refused");
+    }
 
     /// The revocation is made at another admin host.
     #[test]
