@@ -753,6 +753,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-749](bugs/operations-749-a-power-loss-took-the-first-bundles.md) | A power loss after the first `pack` took its bundles | Fixed |
 | [operations-764](bugs/operations-764-undoing-an-eviction-waited-for-a-cut-off-node.md) | `evict --undo` reported an outage if one running node was cut off or revoked | Fixed |
 | [operations-829](bugs/operations-829-an-interrupted-pack-spoilt-the-next-bundle.md) | After an interrupted `pack`, that node's next replacement or rotation failed | Fixed |
+| [operations-863](bugs/operations-863-a-restore-dropped-the-filters-memory.md) | A restore dropped `filter_memory_mib` | Fixed |
+| [operations-864](bugs/operations-864-wrong-advice-after-an-interrupted-command.md) | An interrupted `install` advised deleting its bundle | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -929,6 +931,9 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-826](bugs/security-826-machines-that-never-ran-held-up-a-revocation.md) | Machines that never ran kept a revocation from succeeding | Fixed |
 | [security-827](bugs/security-827-one-operator-suspends-every-member.md) | One operator with the role `treasury` can suspend every member | Open |
 | [security-828](bugs/security-828-a-copied-cluster-file-forgot-the-rule.md) | A host forgot its `approvals on` when it got another host's cluster file | Fixed |
+| [security-860](bugs/security-860-a-new-default-undid-a-members-limit.md) | A change of the default rate limit undid a member's own | Fixed |
+| [security-861](bugs/security-861-a-restore-from-an-old-file-refuses-a-valid-key.md) | A restore from an old cluster file and backup refuses a valid key | Open |
+| [security-862](bugs/security-862-a-repeated-approvals-off-forgot-the-rule.md) | Repeating an old `approvals off` made a host forget the rule | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |

@@ -33,4 +33,4 @@ A later restore accepted such a key again, as a model acting as a tester showed 
 
 ## Cost
 A host whose `issued/` has such a restore's certificates issues in that generation too. Peers take the result only once its rotation has been ended.
-If a restore is given the file and the backup of a ledger that had a real successor, it takes that one for abandoned. A caller that was once revoked by name, and got its certificate there, needs a new one.
+If a restore is given the file and the backup of a ledger that had a real successor, it takes that one for abandoned. A caller that was once revoked by name, and got its certificate there, needs a new one ([security-861](security-861-a-restore-from-an-old-file-refuses-a-valid-key.md)).
