@@ -1299,12 +1299,12 @@ fn a_machine_that_was_removed_while_it_was_down_shows_no_loss() {
 fn few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk() {
     let mut world = revert_the_others_and_go_far_beyond_with(1, |it| grow_the_logs(it, 6));
     let before = world.machine(3).disk.logs[&GroupId(0)].1.last().cloned();
-    world.contradicting = OTHERS.into();
+    world.compares_archives = true;
     for _ in 0..2 {
         assert_a3_is_named_when_it_starts(&mut world);
         assert!(world.machine(3).disk.logs[&GroupId(0)].1.last() == before.as_ref());
         assert!(world.node(1).overview().waiting_for[0].contains("LOST") && world.serves());
-        world.contradicting.clear();
+        world.compares_archives = false;
     }
 }
 
@@ -1316,14 +1316,17 @@ fn a_second_archive_is_asked_although_only_the_leader_has_a_late_enough_checkpoi
     world.checkpointing = false;
     earlier.into_iter().for_each(|(node, kept)| world.machine(node).disk.checkpoints = kept);
     restart_the_others(&mut world);
-    world.contradicting = OTHERS.into();
+    world.compares_archives = true;
     assert_a3_is_named_when_it_starts(&mut world);
 }
 
 #[test]
 fn one_source_whose_archive_differs_shows_no_loss() {
     let mut world = revert_the_others_and_go_far_beyond_with(0, |it| grow_the_logs(it, 6));
-    world.contradicting = vec![2];
+    world.compares_archives = true;
+    let a2 = world.machine(2);
+    a2.applied.get_mut(&GroupId(0)).unwrap()[0] = "altered".into();
+    a2.disk.checkpoints.get_mut(&GroupId(0)).unwrap().1[0] = "altered".into();
     world.start(&[3]);
     world.run(2 * SECOND);
     assert!(world.fetches.contains(&(NodeId(3), NodeId(1))), "a3 has needed no second source");
@@ -1368,9 +1371,9 @@ mod known_issues {
         world.add_a4();
         world.run(3 * SECOND);
         assert!(!world.node(1).topology().group_config(GroupId(0)).data().has(NodeId(3)));
-        // a4 may be handed a checkpoint of a3's, whose payloads are not counted.
+        // a4 may be handed a checkpoint of a3's, whose payloads are of the lost history.
         world.machine(8).disk.given_up = true;
-        world.contradicting = OTHERS.into();
+        world.compares_archives = true;
         let before = world.machine(3).disk.logs[&GroupId(0)].1.last().cloned();
         world.start(&[3]);
         world.run(3 * SECOND);

@@ -23,6 +23,9 @@ const STEP: Duration = Duration::from_micros(250);
 const PROPOSE_EVERY: Duration = Duration::from_millis(4);
 const CHECKPOINT_EVERY: u64 = 200;
 
+/// The payloads that a replica has applied.
+type Archive = Vec<Bytes>;
+
 #[derive(Clone, Default, PartialEq)]
 pub struct Disk {
     founding: bool,
@@ -30,8 +33,7 @@ pub struct Disk {
     pub given_up: bool,
     node_state: Option<Vec<u8>>,
     pub logs: BTreeMap<GroupId, (Vec<u8>, Vec<Entry>)>,
-    /// Each with the number of payloads applied.
-    pub checkpoints: BTreeMap<GroupId, (Applied, usize)>,
+    pub checkpoints: BTreeMap<GroupId, (Applied, Archive)>,
 }
 
 impl Disk {
@@ -112,8 +114,7 @@ pub struct Machine {
     pub sync_time: Duration,
     pub paused: bool,
     pub writes: u64,
-    /// For each group, how many payloads it has applied.
-    applied: BTreeMap<GroupId, usize>,
+    pub applied: BTreeMap<GroupId, Archive>,
     events: BTreeMap<(Time, u64), Event>,
 }
 
@@ -175,8 +176,9 @@ pub struct World {
     pub fetch_time: Duration,
     pub proposing: bool,
     pub checkpointing: bool,
-    /// The nodes whose archives a fetch finds to lack its own records of the first group.
-    pub contradicting: Vec<u8>,
+    /// Whether a fetch compares the two archives, as the store's does. It is off so that it hides no
+    /// failure to tell two histories apart by their logs.
+    pub compares_archives: bool,
     /// The topology that a node is given at its start.
     pub topology: Topology,
     /// The nodes that are in this one are given it instead.
@@ -244,7 +246,7 @@ impl World {
             fetch_time: 100 * MS,
             proposing: true,
             checkpointing: true,
-            contradicting: Vec::new(),
+            compares_archives: false,
             earlier_file: None,
             topology: Self::topology().with_rotating_roles(),
             machines: ALL
@@ -293,8 +295,11 @@ impl World {
             );
             replicator.note_rules(true);
             let machine = self.machine(node);
-            machine.applied =
-                disk.checkpoints.iter().map(|(&group, &(_, count))| (group, count)).collect();
+            machine.applied = disk
+                .checkpoints
+                .into_iter()
+                .map(|(group, (_, archive))| (group, archive))
+                .collect();
             machine.replicator = Some(replicator);
             machine.events.clear();
         }
@@ -419,17 +424,17 @@ impl World {
         let (machine, ledger) =
             (&mut self.machines[usize::from(me.0) - 1], self.ledgers.get_mut(&group).unwrap());
         while let Some((_, payload)) = replicator.next_committed(group) {
+            let archive = machine.applied.entry(group).or_default();
+            archive.push(payload.clone());
             if machine.disk.given_up {
                 continue;
             }
-            let count = machine.applied.entry(group).or_default();
-            match ledger.get(*count) {
+            match ledger.get(archive.len() - 1) {
                 Some((first, _)) => {
                     assert_eq!(*first, payload, "{me:?} applied another history in {group:?}")
                 }
                 None => ledger.push((payload, self.now)),
             }
-            *count += 1;
         }
         let applied = replicator.applied_position(group);
         let last = machine.disk.checkpoints.get(&group);
@@ -442,7 +447,7 @@ impl World {
             machine
                 .disk
                 .checkpoints
-                .insert(group, (applied, machine.applied.get(&group).copied().unwrap_or(0)));
+                .insert(group, (applied, machine.applied.get(&group).cloned().unwrap_or_default()));
         }
     }
 
@@ -488,6 +493,13 @@ impl World {
         self.machine(node.0).events.insert(key, event);
     }
 
+    /// Whether the source's checkpoint has another payload in the place of one that `me` has applied.
+    fn contradicts(&self, source: NodeId, me: NodeId, group: GroupId) -> bool {
+        let [source, me] = [source, me].map(|node| &self.machines[usize::from(node.0) - 1]);
+        let own = me.applied.get(&group).into_iter().flatten();
+        own.zip(&source.disk.checkpoints[&group].1).any(|(own, theirs)| own != theirs)
+    }
+
     fn handle(&mut self, me: NodeId, replicator: &mut Replicator, event: Event) {
         let now = self.now;
         match event {
@@ -514,15 +526,20 @@ impl World {
                 self.machine(me.0).applied.remove(&group);
                 replicator.released(group);
             }
-            Event::Fetch(group @ GroupId(0), from) if self.contradicting.contains(&from.0) => {
+            Event::Fetch(group, from)
+                if self.compares_archives && self.contradicts(from, me, group) =>
+            {
                 replicator.fetch_contradicted(now, group, from)
             }
             Event::Fetch(group, from) => {
                 self.fetches.push((me, from));
-                let (applied, count) = self.machine(from.0).disk.checkpoints[&group].clone();
-                self.machine(me.0).disk.checkpoints.insert(group, (applied.clone(), count));
+                let (applied, archive) = self.machine(from.0).disk.checkpoints[&group].clone();
+                self.machine(me.0)
+                    .disk
+                    .checkpoints
+                    .insert(group, (applied.clone(), archive.clone()));
                 if replicator.checkpoint_fetched(now, group, applied) {
-                    self.machine(me.0).applied.insert(group, count);
+                    self.machine(me.0).applied.insert(group, archive);
                 }
             }
         }
