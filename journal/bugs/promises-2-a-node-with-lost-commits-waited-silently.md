@@ -142,7 +142,7 @@ Now the fetch reports a contradiction, and once two sources have given one, the 
 | Test | Shows |
 |---|---|
 | `a_node_is_named_if_only_its_archive_shows_the_lost_transfer` | The whole path and its way out, on real processes. The test writes the other history's records itself |
-| `few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk` | The withdrawal. These scenarios have no archives, so the test now says what a fetch finds |
+| `few_lost_commits_are_named_although_their_node_has_long_run_on_another_disk` | The withdrawal. A fetch compares the payloads that the two nodes have applied ([promises-841](promises-841-the-last-four-weakened-tests.md)) |
 | `records_that_a_replay_may_yet_confirm_are_not_replaced`, `a_later_checkpoint_with_fewer_records_is_of_another_history` | The store's part |
 | `one_source_whose_archive_differs_shows_no_loss` | No alarm for one bad source |
 

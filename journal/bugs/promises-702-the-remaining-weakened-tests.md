@@ -1,6 +1,6 @@
 # promises-702: More tests had become weaker after failing runs
 
-**Status:** Fixed. It continues [promises-486](promises-486-tests-had-become-weaker.md).
+**Status:** Fixed. It continues [promises-486](promises-486-tests-had-become-weaker.md), and [promises-841](promises-841-the-last-four-weakened-tests.md) continues it.
 
 **Found by:** Models, by reading the history of the tests.
 

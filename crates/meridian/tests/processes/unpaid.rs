@@ -1,6 +1,7 @@
 //! Tests that a transfer which the commands report as unpaid is not paid, and that they never pay it.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use serde_json::json;
 
@@ -312,18 +313,34 @@ fn a_lost_decline_is_not_paid_under_a_new_authority_whatever_the_user_says() {
     dir.refuse(&format!("{transfer} --reconciled {}", dir.cluster().id), "would be paid now");
 }
 
-/// Looking up the later rows takes longer than the timeout.
-#[test]
-fn rows_after_a_stop_are_not_called_possibly_paid_under_a_limit_of_one_read_a_second() {
+/// Sends a file whose first part stops at its last row, under a limit of one read a second.
+fn assert_later_rows_are_not_started(later: u32, meanwhile: fn(&TestDir)) {
     let dir = lab_where_account_12_has(900);
     dir.succeed("limits set 7 --reads 1 --cluster lab.json");
     let row =
         |at| format!("0c0ffee0-0000-4000-8000-{at:012},{},34,2\n", if at == 999 { 99 } else { 12 });
-    let rows = String::from_iter((0..1_025).map(row));
+    let rows = String::from_iter((0..1_000 + later).map(row));
     fs::write(dir.path().join("rows.csv"), format!("id,debit,credit,amount\n{rows}")).unwrap();
     let words = "batch rows.csv --ordered --member 7 --cluster lab.json --timeout 20";
-    let summary = &dir.spawn(words).finish().1["summary"];
-    assert_eq!(summary["not_started"]["rows"], 25, "{summary}");
+    let batch = dir.spawn(words);
+    meanwhile(&dir);
+    let summary = &batch.finish().1["summary"];
+    assert_eq!(summary["not_started"]["rows"], later, "{summary}");
+}
+
+/// Looking up the later rows takes longer than the timeout.
+#[test]
+fn rows_after_a_stop_are_not_called_possibly_paid_under_a_limit_of_one_read_a_second() {
+    assert_later_rows_are_not_started(25, |_| {});
+}
+
+/// These lookups would take many minutes, so the limit is raised once the first have timed out.
+#[test]
+fn a_full_part_after_a_stop_is_not_called_possibly_paid_although_its_lookups_time_out() {
+    assert_later_rows_are_not_started(1_000, |dir| {
+        thread::sleep(Duration::from_secs(30));
+        dir.succeed("limits set 7 --reads 100000 --cluster lab.json");
+    });
 }
 
 #[test]
