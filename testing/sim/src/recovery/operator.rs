@@ -316,17 +316,27 @@ impl World<'_> {
         }
     }
 
-    /// Gives a survivor of an unfinished recovery any disk that it has had, unless that destroys
-    /// the only copy of the plan or of a log that the plan keeps.
+    /// Gives a survivor of an unfinished recovery any disk that it has had, if its own can be spared.
     fn swap_survivors_disk(&mut self) {
-        let (current, converting) =
-            (self.ledgers.current, self.ledgers.converting & self.setup.nodes);
-        let converted =
-            converting.those(|node| self.ledger_of(node) == current && !current.is_nil());
-        if converting.is_empty() || self.ledgers.last_id != current {
+        let converting = self.ledgers.converting & self.setup.nodes;
+        if converting.is_empty() || self.ledgers.last_id != self.ledgers.current {
             return;
         }
         let node = self.pick_node(converting);
+        if self.can_spare_survivors_disk(node) {
+            let volume = self.rng.within(0..self.machine(node).volumes.len());
+            let bad = self.rng.pick(&[BadDisk::Empty, BadDisk::Earlier(volume)]);
+            self.trace.coverage.note(Seen::SurvivorsDiskSwapped);
+            self.swap_disk(node, bad);
+        }
+    }
+
+    /// Whether the other converted survivors have the plan, and each log that it keeps. A copy whose
+    /// archive has a gap counts only if one of them can fill it.
+    pub fn can_spare_survivors_disk(&self, node: NodeId) -> bool {
+        let current = self.ledgers.current;
+        let converted = (self.ledgers.converting & self.setup.nodes)
+            .those(|node| self.ledger_of(node) == current && !current.is_nil());
         let has_copy = |partition| {
             let group = crate::invariants::group(partition);
             let last = self
@@ -334,16 +344,18 @@ impl World<'_> {
                 .reference(partition)
                 .last_committed_by(u64::MAX)
                 .unwrap_or_default();
-            let holds =
-                |other| self.machine(other).disk.contents.holds(group, last.index, last.term);
-            ((converted - node.into()) & self.replicas_of(partition)).iter().any(holds)
+            let others = (converted - node.into()) & self.replicas_of(partition);
+            let disks = || others.iter().map(|other| &self.machine(other).disk.contents);
+            let gap = |disk: &Contents| {
+                Some(disk.partitions.get(&partition)?.archive.gap.as_ref()?.checkpoint)
+            };
+            let can_be_filled =
+                |end| disks().any(|it| gap(it).is_none() && it.checkpoint_index(group) >= end);
+            disks().any(|it| {
+                it.holds(group, last.index, last.term) && gap(it).is_none_or(can_be_filled)
+            })
         };
-        if self.partitions().all(has_copy) && !self.invariants.any_leader_was_elected() {
-            let volume = self.rng.within(0..self.machine(node).volumes.len());
-            let bad = self.rng.pick(&[BadDisk::Empty, BadDisk::Earlier(volume)]);
-            self.trace.coverage.note(Seen::SurvivorsDiskSwapped);
-            self.swap_disk(node, bad);
-        }
+        self.partitions().all(has_copy) && !self.invariants.any_leader_was_elected()
     }
 
     /// Checks that the new ledger serves without the lost machines, provided that the survivors'

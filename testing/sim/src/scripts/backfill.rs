@@ -9,13 +9,13 @@ use service::{Call, Caller, Reply};
 
 use super::machines::{A4, make_change};
 use super::moves::add_a4;
-use super::recoveries::{attempt, recover};
+use super::recoveries::{attempt, has_given_up_commits, recover};
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::BadDisk;
 use crate::nodes::*;
-use crate::recovery::Failed;
+use crate::recovery::{Attempt, Failed, Stage};
 use crate::world::World;
 
 scripts![
@@ -30,6 +30,7 @@ scripts![
     recovery_keeps_a_copy_whose_gap_a_survivor_can_fill,
     recovery_keeps_a_copy_whose_gap_a_survivors_log_reaches,
     recovery_is_refused_if_no_survivor_has_the_old_history,
+    interrupted_recovery_needs_the_last_disk_with_the_old_history,
 ];
 
 /// Settles a transfer, and then so many more that no log or dedup window has it.
@@ -234,4 +235,33 @@ fn recovery_is_refused_if_no_survivor_has_the_old_history(world: &mut World) {
     let answer = attempt(world, A3 | B);
     check!(matches!(answer, Err(Failed::Refused(Refusal::NoCopy(_)))), "it ends in {answer:?}");
     let_backfill_go_on(world);
+}
+
+/// b2 has the log, but not the old history. So the random faults must leave b1 its disk.
+fn interrupted_recovery_needs_the_last_disk_with_the_old_history(world: &mut World) {
+    make_history(world);
+    wipe_and_catch_up(world, B2);
+    world.kill(A);
+    world.expect_service_at(B1);
+    // b3 must not have the only copy of the last entries.
+    world.kill(B3);
+    world.wait(300..=400);
+    let killed_at = Some((Stage::Record, 0));
+    let answer = world.attempt_recovery(Attempt { lost: A, killed_at, ..Attempt::default() });
+    world.require(&format!("the command is killed: {answer:?}"), answer == Err(Failed::Killed));
+    check!(world.can_spare_survivors_disk(B3.id()), "b1 does not count as a whole copy");
+    world.swap_disk(B3.id(), BadDisk::Empty);
+    check!(!world.can_spare_survivors_disk(B1.id()), "b2 counts as a whole copy");
+
+    world.swap_disk(B1.id(), BadDisk::Empty);
+    let volume = world.machine(B1.id()).volumes.len() - 1;
+    world.rejoin(A);
+    let answer = attempt(world, Nodes::default());
+    check!(matches!(answer, Err(Failed::Refused(Refusal::NoCopy(_)))), "it ends in {answer:?}");
+
+    world.swap_disk(B1.id(), BadDisk::Earlier(volume));
+    let_backfill_go_on(world);
+    recover(world, Nodes::default());
+    world.expect_service_at(B1);
+    check!(!has_given_up_commits(world), "commits are given up");
 }
