@@ -42,6 +42,12 @@ pub(super) fn make_history(world: &mut World) -> Transfer {
     let is_decided = |it: &(_, Option<&Reply>)| matches!(it.1, Some(Reply::Decided { .. }));
     let (old, _) = world.clients.transfers().find(is_decided).expect("the load has run");
     world.wait(3000..=3100);
+    world.reach("it has left every dedup window", |world| {
+        world.running().iter().all(|node| {
+            let mut executors = world.partitions().filter_map(|it| world.executor(node, it));
+            executors.all(|it| it.partition().recent_decision(old.id).is_none())
+        })
+    });
     old
 }
 
