@@ -14,6 +14,7 @@ use telemetry::Business;
 use wire::{Class, Problem};
 
 use super::{Caller, ErrorResponse, Shared, status};
+use crate::admission::Kind;
 use crate::duties::Duties;
 
 #[derive(JsonSchema, Serialize)]
@@ -62,7 +63,9 @@ pub(super) async fn metrics(
     State(shared): State<Arc<Shared>>,
     session: Caller,
 ) -> Result<impl IntoResponse, ErrorResponse> {
-    let status = match status(session.clone()).await {
+    // The status is also given beyond the limit on reads, so a scrape is charged here.
+    let charged = session.prepay(Kind::Read, 1).ok_or(Problem::from(RetryReason::RateLimited))?;
+    let status = match status(axum::Extension(charged)).await {
         Err(refusal) if refusal.class == Class::RateLimited => return Err(refusal.into()),
         status => status.ok(),
     };

@@ -105,6 +105,22 @@ async fn a_members_limit_on_reads_covers_the_metrics_and_the_description_of_the_
     }
 }
 
+/// The commands ask for the status before they pay.
+#[tokio::test]
+async fn a_member_whose_reads_are_used_up_gets_the_status_but_not_without_end() {
+    let world = World::start();
+    let limit = json!({ "limits": { "7": { "reads_per_s": 1 } } });
+    let operator = Connection::open(&world, Caller::Operator).await;
+    assert_eq!(operator.post("/v1/policy", limit).await.0, 200);
+    let bank = Connection::open(&world, member(7)).await;
+    until(async || bank.get("/metrics").await.0 == 429).await;
+    for _ in 0..5 {
+        assert_eq!(bank.get("/v1/status").await.0, 200);
+    }
+    let flood = || futures_util::future::join_all((0..50).map(|_| bank.get("/v1/status")));
+    until(async || flood().await.iter().any(|it| it.0 == 429)).await;
+}
+
 #[tokio::test]
 async fn a_grpc_call_whose_body_never_comes_over_http1_is_ended() {
     let world = World::start();
