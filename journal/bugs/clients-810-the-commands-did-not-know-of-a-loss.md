@@ -16,5 +16,5 @@ A file that a recovery has left without `remembers_losses` counts as following a
 **Tests.** `a_lost_decline_is_not_paid_with_the_cluster_files_of_an_earlier_release` and `a_new_cluster_file_needs_no_second_word_after_a_recovery_without_loss` fail on `4702c5b8`.
 `a_recovery_without_loss_needs_no_word` guards the other side.
 
-**Cost.** One read for each machine and ledger. It is made on every run if the user has no state directory, or before rules 7.
+**Cost.** One read for each machine and ledger. It is made on every run if the user has no state directory, or before rules 8.
 If an earlier release made the last recovery, members are asked once even if nothing was ever lost.

@@ -18,7 +18,7 @@ use crate::progress::Progress;
 use crate::proposing::{ProposeArgs, propose};
 use crate::report::{Report, remark_on_ignored_columns};
 use crate::runtime::block_on;
-use crate::unpaid::{Lineage, ReconciledArgs, as_call_error};
+use crate::unpaid::ReconciledArgs;
 
 const EXAMPLE: &str = "\
 Example:
@@ -129,7 +129,7 @@ enum Action {
     Block(BlockArgs),
     /// Let money move in and out of a blocked account again
     #[command(after_help = example("unblock 12"))]
-    Unblock(UnblockArgs),
+    Unblock(BlockArgs),
     /// Permanently close an account whose balance is zero
     #[command(after_help = example("close 12"))]
     Close(Target),
@@ -176,38 +176,11 @@ impl BlockArgs {
             "nothing was sent, because a member's own block has no ID, so --id would not keep it from \
              taking effect twice. Give --revision with the account's block_revision instead"
         );
-        change_own(&operation.client, member, *account, own(self.revision))
-    }
-}
-
-#[derive(clap::Args)]
-struct UnblockArgs {
-    /// The ledger in which you saw that revision. It is needed once a recovery or a restore may have lost
-    /// anything, because revisions are then used again
-    #[arg(long, value_name = "LEDGER_ID", requires = "revision")]
-    ledger: Option<uuid::Uuid>,
-    #[command(flatten)]
-    block: BlockArgs,
-}
-
-impl UnblockArgs {
-    fn submit(self) -> anyhow::Result<Report> {
-        if let Some(revision) = self.block.revision {
-            let args = &self.block.target.operation.client;
-            let cluster = args.cluster()?;
-            let lineage = match block_on(Lineage::learn(&args.client()?, &cluster))? {
-                Ok(lineage) => lineage,
-                Err(error) => return Ok(report_read_error(as_call_error(error)?.into())),
-            };
-            ensure!(
-                self.ledger.map_or(lineage.lost.is_none(), |it| lineage.has_all_of(it)),
-                "nothing was sent, because revision {revision} may be from another ledger, and could \
-                 now mean a newer block. If the account's present block is to be lifted, read its \
-                 block_revision again, and give that with --ledger {}",
-                cluster.id
-            );
+        let action = own(self.revision);
+        if let Err(error) = operation.check_ledger(matches!(action, OwnAction::Unblock(Some(_))))? {
+            return Ok(report_read_error(error.into()));
         }
-        self.block.submit(OwnAction::Unblock, Change::Unblock)
+        change_own(&operation.client, member, *account, action)
     }
 }
 
@@ -260,7 +233,7 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
             target.operation.submit_or_propose(Change::SetLimit(target.account, limit), propose)
         }
         Action::Block(args) => args.submit(OwnAction::Block, Change::Block),
-        Action::Unblock(args) => args.submit(),
+        Action::Unblock(args) => args.submit(OwnAction::Unblock, Change::Unblock),
         Action::Close(target) => target.submit_change(Change::Close),
     }
 }

@@ -1,7 +1,7 @@
 //! Learns from the nodes whether their ledger follows a loss.
 //!
 //! A cluster file that shows none proves nothing, because an earlier release may have written it. The
-//! answer never changes for a ledger ID, so it is stored, and later payments do not wait for a limit on reads.
+//! answer never changes for a ledger ID, so it is stored, and later payments need not ask.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -47,8 +47,8 @@ impl Lineage {
         let status = client.status().await?;
         let lineage =
             Self { lost: status.lost_ledger, ancestors: status.recoveries.into_keys().collect() };
-        // Under earlier rules, the node may be of a release that reports no loss.
-        if let Some(file) = file.filter(|_| status.rules >= Some(Rules::V7.get())) {
+        // Under earlier rules, the node may be of a release that does not report every loss.
+        if let Some(file) = file.filter(|_| status.rules >= Some(Rules::V8.get())) {
             // If the file is missing or torn, the next command only asks again.
             let _ = create_directory_of(file)
                 .and_then(|()| fs::write(file, serde_json::to_vec(&lineage)?));

@@ -482,6 +482,20 @@ fn a_lost_decline_is_not_paid_with_the_cluster_files_of_an_earlier_release() {
     is_refused_from("recovered");
 }
 
+/// Nodes under rules 7 may be of a release that has forgotten a loss, which an upgrade brings back.
+#[test]
+fn the_commands_notice_a_loss_that_the_nodes_report_only_after_their_upgrade() {
+    let dir = thaw("4702c5b8/young.tar.xz");
+    dir.succeed("lab up --dir .");
+    fs::copy(dir.path().join("lab.json"), dir.path().join("desk.json")).unwrap();
+    let pay = "transfer --debit 1 --credit 2 --amount 7 --cluster desk.json --timeout 60 --id";
+    dir.succeed(&format!("{pay} {}", uuid::Uuid::new_v4()));
+    dir.succeed("lab down --dir .");
+    config::Cluster { lost_ledger: Some(uuid::Uuid::nil()), ..dir.cluster() }.save().unwrap();
+    dir.succeed("lab up --dir .");
+    dir.refuse(&format!("{pay} {}", uuid::Uuid::new_v4()), &dir.reconciled());
+}
+
 /// The frozen ledger's ID is over a day old, like one from a restoring host whose clock was behind.
 #[test]
 fn an_id_that_is_stamped_long_after_the_ledgers_needs_the_word_too() {
@@ -567,6 +581,35 @@ fn a_repeated_unblock_does_not_lift_a_block_that_has_its_revision_after_a_restor
         dir.refuse(words, "a newer block");
     }
     assert_eq!(dir.succeed(&in_this_ledger())["replayed"], false);
+}
+
+#[test]
+fn an_operators_repeated_command_does_not_undo_a_newer_restriction_after_a_restore() {
+    let dir = lab_where_account_12_has(900);
+    let at_the_lab = |words: &str| format!("{words} --cluster lab.json --timeout 60");
+    let pairs = [
+        ("accounts block 12", "accounts unblock 12"),
+        ("members suspend 7", "members reinstate 7"),
+        ("accounts set-limit 12 --limit 0", "accounts set-limit 12 --limit 500"),
+        ("members set-quota 7 --accounts 0", "members set-quota 7 --accounts 5"),
+    ]
+    .map(|(restrict, lift)| {
+        (at_the_lab(restrict), format!("{} --id {}", at_the_lab(lift), uuid::Uuid::new_v4()))
+    });
+    let lost = dir.cluster().id;
+    dir.succeed("backup take --to backups --cluster lab.json");
+    for (restrict, lift) in &pairs {
+        dir.succeed(restrict);
+        dir.succeed(lift);
+    }
+    dir.succeed("lab restore --from backups --dir .");
+    for (restrict, lift) in &pairs {
+        dir.succeed(restrict);
+        dir.refuse(lift, "undo a newer");
+        dir.refuse(&format!("{lift} --ledger {lost}"), "undo a newer");
+        let meant = format!("{lift} --ledger {}", dir.cluster().id);
+        dir.succeed(&meant);
+    }
 }
 
 #[test]
