@@ -276,7 +276,8 @@ public final class Client implements AutoCloseable {
 
   /**
    * Looks up a transfer's outcome, without executing the transfer. An empty result is not final,
-   * because a transfer that is still in flight may yet use the ID.
+   * because a transfer that is still in flight may yet use the ID. After a conflict, it means that a
+   * funding has the ID, which no transfer can then use.
    */
   public CompletableFuture<Optional<Decision>> lookUp(UUID id) {
     var call =
