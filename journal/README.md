@@ -498,7 +498,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-815](bugs/clients-815-the-steps-dropped-a-holds-replacement.md) | The steps after a loss left the replacement of a voided hold unpaid | Fixed |
 | [clients-850](bugs/clients-850-lookups-blocked-the-commands.md) | A member's own lookups kept its commands from paying | Fixed |
 | [clients-851](bugs/clients-851-a-stored-answer-hid-a-loss.md) | An answer that the commands had stored from older nodes hid a loss | Fixed |
-| [clients-852](bugs/clients-852-a-repeated-act-undid-a-newer-one.md) | After a restore, an operator's repeated command undid a newer restriction | Fixed |
+| [clients-852](bugs/clients-852-a-repeated-act-undid-a-newer-one.md) | After a restore, an operator's repeated command undid a newer restriction | Fixed in the commands |
 | [clients-853](bugs/clients-853-the-steps-missed-three-cases.md) | The steps after a loss missed conflicts, lost unblocks and old holds | Fixed |
 | [clients-854](bugs/clients-854-step-3-spared-a-declined-attempt.md) | Step 3 spared the declined later attempt of an open hold | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |

@@ -1,6 +1,6 @@
 # clients-852: After a restore, an operator's repeated command undid a newer restriction
 
-**Status:** Fixed.
+**Status:** Fixed in the commands. A program that sends no `Meridian-Ledger` is not stopped, for the reason in [operations-135](operations-135-a-resent-payment-reaches-another-bank.md).
 
 **Found by:** The model that fixed [clients-813](clients-813-a-revision-was-used-again.md), by reading.
 
