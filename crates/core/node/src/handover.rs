@@ -226,6 +226,8 @@ impl PeerView {
 pub(crate) struct Positions {
     /// The last entry that has been handed over, or passed over because it has no payload.
     pub handed_over: LogId,
+    /// Whether no later entry is known to be committed.
+    pub is_all_handed_over: bool,
     pub committed_and_durable: u64,
 }
 
@@ -233,6 +235,7 @@ impl Positions {
     pub fn of(replicator: &Replicator) -> Vec<Self> {
         let of_group = |group| Self {
             handed_over: replicator.applied_position(group),
+            is_all_handed_over: replicator.has_applied_all(group),
             committed_and_durable: replicator.committed_and_durable(group),
         };
         replicator.topology().groups().map(of_group).collect()

@@ -167,6 +167,12 @@ impl ReplicatorProxy {
         Some((position.index, payload))
     }
 
+    /// Whether [`Self::next_committed`] has yet to return an entry that this node knows to be committed.
+    pub fn has_more_committed(&self, group: GroupId) -> bool {
+        let is_all_here = self.positions[usize::from(group.0)].is_all_handed_over;
+        self.holds_group(group) && !(is_all_here && self.log(group).waiting.is_empty())
+    }
+
     pub fn applied_position(&self, group: GroupId) -> LogId {
         self.log(group).taken
     }

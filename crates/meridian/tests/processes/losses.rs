@@ -2,6 +2,7 @@
 //! that `meridian recover` demands, and its list of doubtful transfers.
 
 use std::fs;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
@@ -132,22 +133,17 @@ fn a_loss_is_announced_although_the_node_that_showed_it_was_emptied() {
     assert!(!says("LOST"));
 }
 
-/// A lab cannot revert a leader with its memory, so the test writes the records that the lost history would have left.
-/// A restore gives a3 a checkpoint that confirms them, and so many openings make the others compact their logs.
-#[test]
-fn a_node_is_named_if_only_its_archive_shows_the_lost_transfer() {
-    let dir = start_lab(1);
-    assert!(!was_settled(&dir, 1));
-    dir.succeed("backup take --to backups --cluster lab.json");
-    lab(&dir, &["restore --from backups", "kill a3"]);
-    let data = dir.cluster().node("a3").unwrap().data.clone();
-    let old = data.with_extension("old");
-    assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
-    let segment = "archive/0/000000000000.segment";
-    let (bytes, mut at) = (fs::read(old.join(segment)).unwrap(), 0);
+const FIRST_SEGMENT: &str = "archive/0/000000000000.segment";
+
+/// Replaces the records that begin in this range with those of another history.
+fn forge_archive(data: &Path, range: Range<usize>) {
+    let (bytes, mut at) = (fs::read(data.join(FIRST_SEGMENT)).unwrap(), 0);
     let mut forged = ledger::ArchiveBatch::at(ledger::ArchiveOffset(0));
-    while let Ok((mut record, len)) = ledger::Record::decode(&bytes[at..], forged.end()) {
+    while at < range.end
+        && let Ok((mut record, len)) = ledger::Record::decode(&bytes[at..], forged.end())
+    {
         match &mut record {
+            _ if at < range.start => {}
             ledger::Record::Decided(decision) => decision.transfer.id.0 ^= 2,
             // The backup's audit entry comes last, and would have another time.
             ledger::Record::Piece(piece) => {
@@ -160,9 +156,23 @@ fn a_node_is_named_if_only_its_archive_shows_the_lost_transfer() {
         forged.push(&record);
         at += len;
     }
-    fs::write(old.join(segment), &forged.bytes).unwrap();
+    fs::write(data.join(FIRST_SEGMENT), [&forged.bytes, &bytes[at..]].concat()).unwrap();
+}
 
-    lab(&dir, &["up"]);
+/// Starts a3 on its present disk once it needs a state transfer, and the others have other records from this offset on.
+fn return_after_a_compaction(dir: &TestDir, fork: usize) {
+    lab(dir, &["kill a3"]);
+    let data = &dir.cluster().node("a3").unwrap().data.clone();
+    let old = &data.with_extension("old");
+    assert!(Command::new("cp").arg("-a").args([data, old]).status().unwrap().success());
+    let mut own = fs::read(old.join(FIRST_SEGMENT)).unwrap();
+    let end = own.len();
+    if fork > 0 {
+        // A power loss takes the records that no checkpoint has made durable.
+        own.truncate(fork);
+        fs::write(old.join(FIRST_SEGMENT), &own).unwrap();
+    }
+    lab(dir, &["up"]);
     // A draft does not count, since its node keeps the log until it is complete.
     let has_new_checkpoint = |node: &config::Node| {
         let files = ["0", "0.1"].map(|name| node.data.join("checkpoints").join(name));
@@ -174,15 +184,51 @@ fn a_node_is_named_if_only_its_archive_shows_the_lost_transfer() {
     dir.succeed("accounts import more.csv --cluster lab.json");
     until(|| dir.cluster().data_nodes().all(has_new_checkpoint));
     dir.succeed("verify --cluster lab.json --wait 60");
-    lab(&dir, &["kill all"]);
-    fs::remove_dir_all(&data).and_then(|()| fs::rename(old, &data)).unwrap();
-    lab(&dir, &["start all"]);
-    until(|| {
-        ask(&dir, "status")["waiting_for"].to_string().contains("a3 to be examined: transfers")
-    });
-    assert!(fs::read(data.join(segment)).unwrap().starts_with(&forged.bytes));
+    lab(dir, &["kill all"]);
+    // Its log may reach a little further than its archive.
+    let forge_the_others = || {
+        for node in dir.cluster().data_nodes().filter(|node| node.name != "a3") {
+            forge_archive(&node.data, fork..end + 8192);
+        }
+    };
+    forge_the_others();
+    fs::remove_dir_all(data).and_then(|()| fs::rename(old, data)).unwrap();
+    lab(dir, &["start all"]);
+    let is_named =
+        || ask(dir, "status")["waiting_for"].to_string().contains("a3 to be examined: transfers");
+    until(is_named);
+    assert!(fs::read(data.join(FIRST_SEGMENT)).unwrap().starts_with(&own));
+    // A second forgery undoes the first, which `verify` would find.
+    lab(dir, &["kill all"]);
+    forge_the_others();
+    lab(dir, &["start all"]);
+    until(is_named);
+}
+
+/// A lab cannot revert a leader with its memory, so the test writes the records that the other history would have left.
+/// A restore gives a3 a checkpoint that confirms its own, and so many openings make the others compact their logs.
+#[test]
+fn a_node_is_named_if_only_its_archive_shows_the_lost_transfer() {
+    let dir = start_lab(1);
+    assert!(!was_settled(&dir, 1));
+    dir.succeed("backup take --to backups --cluster lab.json");
+    lab(&dir, &["restore --from backups"]);
+    return_after_a_compaction(&dir, 0);
     assert!(!was_settled(&dir, 2));
     give_up(&dir, &["a3"]);
+}
+
+/// No checkpoint confirms a3's records, so only the replay of its log can.
+#[test]
+fn a_node_is_named_if_only_the_replay_of_its_log_shows_the_lost_transfer() {
+    let dir = start_lab(1);
+    assert!(!was_settled(&dir, 1));
+    dir.succeed("backup take --to backups --cluster lab.json");
+    lab(&dir, &["restore --from backups"]);
+    let restored = fs::read(dir.cluster().node("a3").unwrap().data.join(FIRST_SEGMENT)).unwrap();
+    dir.succeed("backup take --to later --cluster lab.json");
+    dir.succeed("verify --cluster lab.json --wait 60");
+    return_after_a_compaction(&dir, restored.len());
 }
 
 #[test]

@@ -228,7 +228,7 @@ fn rejoin(dir: &Path, number: usize, source: &Arc<Node>) {
             partition,
             from: NodeId(1),
             may_defer_history: false,
-            replay: Default::default(),
+            replayed: Default::default(),
         })
     });
     timed("a rejoin", || node.stored.lock().iter().take(6).count());

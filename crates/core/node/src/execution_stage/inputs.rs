@@ -4,6 +4,7 @@ use ledger::{AuditLog, CallRef, Command, Executor, Partition, PartitionId};
 use replication::{Location, LogId, NodeId};
 use service::{Call, Caller, Reply, RetryReason};
 
+use super::fetches::WantedFetch;
 use super::{ExecutionStage, hosted};
 use crate::disk::{Done, Job, LookupResult};
 use crate::handover::{News, Order, Question};
@@ -46,9 +47,7 @@ impl ExecutionStage {
                 News::Fetched(ledger, position) => self.fetched(*ledger, position),
                 News::Fetch { partition, from, may_defer_history } => {
                     self.state_transfers.begin(partition, now);
-                    let replica = self.replicas.get(&partition);
-                    let replay = replica.map(|it| it.replay(&self.replicator)).unwrap_or_default();
-                    self.outbox.disk(Job::Fetch { partition, from, may_defer_history, replay });
+                    self.wanted_fetches.push(WantedFetch { partition, from, may_defer_history });
                 }
                 News::Hold(partition) => self.outbox.disk(Job::Hold(partition)),
                 News::Release(partition) => self.leaving.push(partition),

@@ -2,6 +2,7 @@
 //! entries. `step` and `take` hand each input to the part that it is for, and `poll` runs the parts
 //! and collects their effects.
 
+mod fetches;
 mod hosted_partitions;
 mod inputs;
 mod poll;
@@ -45,6 +46,7 @@ pub struct ExecutionStage {
     leaving: Vec<PartitionId>,
     gateway: Gateway,
     state_transfers: StateTransfers,
+    wanted_fetches: Vec<fetches::WantedFetch>,
     reserve: Reserve,
     offloading: Offloading,
     fallbacks: fallbacks::Tracker,
@@ -91,6 +93,7 @@ impl ExecutionStage {
             leaving: Vec::new(),
             gateway: Gateway::new(config.me, incarnation, config.placement),
             state_transfers: StateTransfers::default(),
+            wanted_fetches: Vec::new(),
             reserve: Reserve::default(),
             offloading: Offloading::new(),
             fallbacks: fallbacks::Tracker::new(config.placement.all().count()),

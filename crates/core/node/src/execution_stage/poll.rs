@@ -146,6 +146,7 @@ impl ExecutionStage {
         outbox.is_apart = replicas.len() < outbox.routes.len();
         self.unfinished = replica::execute(replicas, replicator, &config.tuning, outbox)?;
         self.exchange.deliver(replicas, outbox);
+        self.start_fetches();
         Ok(())
     }
 

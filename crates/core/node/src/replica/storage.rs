@@ -18,7 +18,7 @@ use ledger::{
 use replication::Applied;
 
 use super::Replica;
-use crate::disk::{ArchiveRead, Job};
+use crate::disk::{ArchiveRead, Job, Replayed};
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
 use crate::{Effect, Time, Tuning, group};
@@ -201,6 +201,17 @@ impl Replica {
             || unarchived >= self.bounds.unarchived_bytes_catching_up && replicator.is_draining()
     }
 
+    /// Sends the disk the stable records of a replay. They may share a batch with an epoch that this log never makes
+    /// stable.
+    pub fn store_replayed(&mut self, outbox: &mut Outbox) -> Replayed {
+        if self.executor.is_between_epochs() {
+            self.take_records();
+        }
+        self.release_stable(outbox);
+        self.submit_stable_part(outbox);
+        Replayed { epoch: self.ledger().epoch(), archive_end: self.storage.submitted }
+    }
+
     /// Where the records end that are stable, and have been sent to the disk.
     pub(super) fn stable_archive_end(&self) -> ArchiveOffset {
         self.storage.submitted
@@ -293,6 +304,18 @@ impl Replica {
         outbox: &mut Outbox,
     ) -> Option<FeedScan> {
         self.take_records();
+        self.submit_stable_part(outbox)?;
+        let Storage { unstable, stable_end, .. } = &self.storage;
+        self.executor.partition().plan_feed_until(*stable_end, feed, |at| {
+            unstable.iter().find_map(|(_, output)| match output {
+                Output::Records(records) => records.record_at(at),
+                _ => None,
+            })
+        })
+    }
+
+    /// Splits the stable records off the oldest batch. It fails if something else must reach the disk first.
+    fn submit_stable_part(&mut self, outbox: &mut Outbox) -> Option<()> {
         let Storage { unstable, submitted, stable_end, .. } = &mut self.storage;
         if *submitted < stable_end.offset {
             let (_, Output::Records(oldest)) = unstable.front_mut()? else { return None };
@@ -302,12 +325,7 @@ impl Replica {
                 unstable.pop_front();
             }
         }
-        self.executor.partition().plan_feed_until(*stable_end, feed, |at| {
-            unstable.iter().find_map(|(_, output)| match output {
-                Output::Records(records) => records.record_at(at),
-                _ => None,
-            })
-        })
+        Some(())
     }
 
     fn push_after_records(&mut self, output: Output) {

@@ -5,8 +5,8 @@
 //! archive is appended to in the ordinary way, so whatever a crash leaves of it need only be
 //! compared, and not copied again.
 //!
-//! Invariant: no record that this replica's own log has made is replaced. If the peer lacks one, the ledger has
-//! lost a history, which the logs' samples may be too few to show.
+//! Invariant: no record that this replica's own log has made is replaced, because all are confirmed before a fetch
+//! begins. If the peer lacks one, the ledger has lost a history, which the logs' samples may be too few to show.
 //!
 //! Old records are left out if the object stores have them, or if the node lets them wait for `backfill`.
 
@@ -14,14 +14,14 @@ use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
 use ledger::{ArchiveOffset, PartitionId};
-use node::disk::{Checkpoint, Done, Replay};
+use node::disk::{Checkpoint, Done, Replayed};
 use replication::NodeId;
 
 use super::Failure::{self, Disk, Peer};
 use super::{
     Comparison, Holdings, Offer, Request, ask, compare, is_same, receive_records, report_gaps,
 };
-use crate::archive::{Gap, Generation, Remote};
+use crate::archive::{Archive, Gap, Generation, Remote};
 use crate::checkpoint::{Author, Header, Stack};
 use crate::control::{Control, Pacer};
 use crate::error::{is_bad_copy, unknown_format};
@@ -31,7 +31,8 @@ use crate::partitions::{PartitionFiles, Storage};
 use crate::{Stream, fallback};
 
 const PROGRESS_GAP: Duration = Duration::from_millis(250);
-const INDEX_POLL_GAP: Duration = Duration::from_millis(10);
+const APPEND_PATIENCE: Duration = Duration::from_secs(2);
+const POLL_GAP: Duration = Duration::from_millis(10);
 /// A source that grows as fast as it can be copied would be chased for ever.
 const ROUNDS_MAX: usize = 4;
 /// Less than this is copied in a moment.
@@ -44,12 +45,13 @@ pub fn fetch(
     partition: PartitionId,
     from: NodeId,
     may_defer_history: bool,
-    replay: Replay,
+    replayed: Replayed,
 ) -> io::Result<()> {
     let (control, partition_files) = (&*storage.control, &*storage.of(partition));
     let progress =
         Progress { control, partition, bytes_done: 0, bytes_total: 0, report_at: Instant::now() };
-    let connected = storage.peers.connect(from).map_err(Peer);
+    let connected = wait_until_confirmed(&partition_files.archive, replayed.archive_end, control)
+        .and_then(|()| storage.peers.connect(from).map_err(Peer));
     let (generation, agreed) =
         (partition_files.archive.generation(), partition_files.archive.confirmed());
     let fetched = connected.and_then(|stream| {
@@ -61,7 +63,7 @@ pub fn fetch(
             progress,
             generation,
             agreed,
-            replay,
+            replayed,
         }
         .run(storage, may_defer_history)
     });
@@ -81,6 +83,22 @@ pub fn fetch(
     Ok(())
 }
 
+/// Another thread appends the replay's last batches. Until it has, nothing keeps a peer's records from replacing them.
+fn wait_until_confirmed(
+    archive: &Archive,
+    end: ArchiveOffset,
+    control: &Control,
+) -> Result<(), Failure> {
+    let deadline = Instant::now() + APPEND_PATIENCE;
+    while archive.confirmed() < end {
+        if Instant::now() >= deadline {
+            return Err(Peer(io::Error::other("the records of the log here must be stored first")));
+        }
+        control.pause(POLL_GAP).map_err(Disk)?;
+    }
+    Ok(())
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("the peer's archive lacks records that are committed here")]
 struct Contradiction;
@@ -94,7 +112,7 @@ struct Fetch<'a> {
     /// In this generation, our archive is the same as the source's up to `agreed`.
     generation: Generation,
     agreed: ArchiveOffset,
-    replay: Replay,
+    replayed: Replayed,
 }
 
 impl Fetch<'_> {
@@ -143,7 +161,7 @@ impl Fetch<'_> {
             return Err(outdated());
         }
         let Header { epoch, archive_end, .. } = offer.header;
-        if epoch >= self.replay.epoch && archive_end < self.replay.archive_end {
+        if epoch >= self.replayed.epoch && archive_end < self.replayed.archive_end {
             return Err(io::Error::other(Contradiction));
         }
         let archive_len =
@@ -205,12 +223,9 @@ impl Fetch<'_> {
             && let end = held.end()
             && end > self.agreed
         {
-            match is_same(archive, self.remote, &mut self.stream, self.agreed..end).map_err(Peer)? {
-                Some(true) => {}
-                Some(false) if self.replay.may_confirm(self.agreed) => {
-                    return Err(Peer(io::Error::other("the log here must be replayed first")));
-                }
-                _ => break,
+            let same = is_same(archive, self.remote, &mut self.stream, self.agreed..end);
+            if same.map_err(Peer)? != Some(true) {
+                break;
             }
             self.agreed = end;
             self.progress.advance(0);
@@ -252,7 +267,7 @@ impl Fetch<'_> {
             && !archive.has_noted_damage()
             && !archive.needs_peers_runs()
         {
-            self.control.pause(INDEX_POLL_GAP)?;
+            self.control.pause(POLL_GAP)?;
             self.progress.advance(0);
         }
         self.control.check()

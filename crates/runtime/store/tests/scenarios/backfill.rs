@@ -43,7 +43,7 @@ fn newcomer_with_a_gap(source: &Machine) -> (Machine, u64) {
         partition: PARTITION,
         from: NodeId(2),
         may_defer_history: true,
-        replay: Default::default(),
+        replayed: Default::default(),
     };
     let Done::MissingHistory(PARTITION, missing) = machine.run(fetch) else { panic!("no gap") };
     assert!(matches!(machine.next(), Ok(Done::Fetched(_))));
@@ -166,7 +166,7 @@ fn a_gap_that_a_failed_fetch_has_left_gives_way_to_the_nodes_own_records() {
         partition: PARTITION,
         from: NodeId(2),
         may_defer_history: true,
-        replay: Default::default(),
+        replayed: Default::default(),
     };
     assert!(matches!(machine.run(fetch), Done::FetchFailed(_)) && machine.path(GAP).exists());
     let (mut books, opened) = open_books();

@@ -63,7 +63,7 @@ fn a_full_disk_during_a_fetch_is_not_blamed_on_the_peer() {
         partition: PARTITION,
         from: NodeId(2),
         may_defer_history: false,
-        replay: Default::default(),
+        replayed: Default::default(),
     });
     assert!(matches!(machine.next(), Err::<Done, _>(Error::Full { .. })));
 }

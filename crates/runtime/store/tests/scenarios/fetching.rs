@@ -33,7 +33,7 @@ fn an_empty_disk_becomes_a_copy_of_its_peer() {
         partition: PARTITION,
         from: NodeId(2),
         may_defer_history: false,
-        replay: Default::default(),
+        replayed: Default::default(),
     });
     let Ok(Done::Fetching { bytes_done: 0, bytes_total, .. }) = machine.next_or_progress() else {
         panic!()
@@ -158,7 +158,7 @@ fn a_checkpoint_that_is_replaced_during_a_fetch_stays_whole_for_it() {
         partition: PARTITION,
         from: NodeId(2),
         may_defer_history: false,
-        replay: Default::default(),
+        replayed: Default::default(),
     });
     stalled.recv().unwrap();
     source.checkpoint(&books, 20);

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::sync::mpsc;
 
 use ledger::{ArchiveBatch, Record};
-use node::disk::{Done, Job, LookupResult, Replay};
+use node::disk::{Done, Job, LookupResult, Replayed};
 use replication::NodeId;
 
 use crate::books::{Books, Settled};
@@ -76,7 +76,7 @@ fn a_copy_that_is_still_under_way_fails() {
         partition: PARTITION,
         from: NodeId(2),
         may_defer_history: false,
-        replay: Default::default(),
+        replayed: Default::default(),
     });
     stalled.recv().unwrap();
     let (books, decisions) = go_on_differently(&survivor, 50);
@@ -122,7 +122,7 @@ fn a_node_that_has_vouched_for_it_neither_fetches_nor_continues_another() {
     let (books, _) = go_on_differently(&source, 50);
     source.checkpoint(&books, 10);
     machine.connect_to(&source);
-    assert!(matches!(machine.fetch_after(Replay::default()), Done::FetchContradicted(..)));
+    assert!(matches!(machine.fetch_after(Replayed::default()), Done::FetchContradicted(..)));
 
     go_on_differently(&machine, 50);
     assert!(machine.next().unwrap_err().to_string().contains("is not of the cluster's history"));
@@ -136,16 +136,28 @@ fn records_that_a_replay_may_yet_confirm_are_not_replaced() {
     machine.restart();
     machine.connect_to(&source);
     let (held, archive_end) = (machine.archive_bytes(), books.ledger.archive_end());
-    for replay in [
-        Replay { is_under_way: true, ..Replay::default() },
-        Replay { archive_end, ..Replay::default() },
-    ] {
-        assert!(matches!(machine.fetch_after(replay), Done::FetchFailed(_)));
-        assert!(machine.archive_bytes() == held);
-    }
+    let replayed = Replayed { archive_end, ..Replayed::default() };
+    assert!(matches!(machine.fetch_after(replayed), Done::FetchFailed(_)));
+    assert!(machine.archive_bytes() == held);
     go_on_differently(&machine, 1);
     machine.expect_to_recall(&decisions);
-    assert!(matches!(machine.fetch_after(Replay::default()), Done::FetchContradicted(..)));
+    assert!(matches!(machine.fetch_after(Replayed::default()), Done::FetchContradicted(..)));
+}
+
+/// No byte differs here, so no comparison would stop the fetch.
+#[test]
+fn a_fetch_does_not_overtake_the_records_of_the_replay() {
+    let [machine, source] = [(); 2].map(|()| Machine::founder(&[PARTITION]));
+    let (books, _) = go_on_differently(&source, 50);
+    source.checkpoint(&books, 10);
+    machine.connect_to(&source);
+    let (mut own, opened) = open_books();
+    let (lost, decisions) = own.settle(1);
+    let replayed = Replayed { epoch: own.ledger.epoch(), archive_end: lost.end() };
+    assert!(matches!(machine.fetch_after(replayed), Done::FetchFailed(_)));
+    [opened, lost].into_iter().for_each(|batch| machine.submit(Job::Archive(PARTITION, batch)));
+    machine.expect_to_recall(&decisions);
+    assert!(matches!(machine.fetch_after(replayed), Done::FetchContradicted(..)));
 }
 
 #[test]
@@ -155,7 +167,7 @@ fn a_later_checkpoint_with_fewer_records_is_of_another_history() {
     source.checkpoint(&books, 10);
     machine.connect_to(&source);
     let (epoch, archive_end) = (books.ledger.epoch(), own.ledger.archive_end());
-    let fetch_in = |epoch| machine.fetch_after(Replay { epoch, archive_end, is_under_way: false });
+    let fetch_in = |epoch| machine.fetch_after(Replayed { epoch, archive_end });
     assert!(matches!(fetch_in(epoch), Done::FetchContradicted(..)));
     assert!(matches!(fetch_in(epoch.next()), Done::Fetched(_)), "the source is only behind");
 }

@@ -540,7 +540,7 @@ fn an_empty_disk_copies_the_index_and_no_segment_that_the_stores_have() {
         partition: PARTITION,
         from: NodeId(2),
         may_defer_history: false,
-        replay: Default::default(),
+        replayed: Default::default(),
     });
     let_it_backfill(&newcomer);
     assert!(newcomer.wire.take_count() < SEGMENT_LEN && !segment(&newcomer, 0).exists());
@@ -559,7 +559,7 @@ fn newcomer_with_a_gap(sites: &Sites) -> Machine {
         partition: PARTITION,
         from: NodeId(2),
         may_defer_history: false,
-        replay: Default::default(),
+        replayed: Default::default(),
     };
     assert!(matches!(newcomer.run(fetch), Done::MissingHistory(_, 1..)));
     assert!(matches!(newcomer.next(), Ok(Done::Fetched(_))));
@@ -582,7 +582,7 @@ fn a_fallback_keeps_a_gap_open_only_while_its_site_may_lack_commits() {
         partition: PARTITION,
         from: NodeId(2),
         may_defer_history: false,
-        replay: Default::default(),
+        replayed: Default::default(),
     };
     assert!(matches!(survivor.run(fetch), Done::MissingHistory(_, 1..)));
     assert!(matches!(survivor.next(), Ok(Done::Fetched(_))));
@@ -607,7 +607,7 @@ fn the_fallback_of_an_empty_disk_keeps_no_gap_open() {
         partition: PARTITION,
         from: NodeId(2),
         may_defer_history: false,
-        replay: Default::default(),
+        replayed: Default::default(),
     });
     let (mut is_fetched, mut is_whole) = (false, false);
     while !(is_fetched && is_whole) {
@@ -731,7 +731,7 @@ fn an_old_disk_becomes_whole_while_one_store_is_down() {
         partition: PARTITION,
         from: NodeId(2),
         may_defer_history: false,
-        replay: Default::default(),
+        replayed: Default::default(),
     });
     let_it_backfill(&old);
     old.expect_to_recall(&sites.decisions);
