@@ -29,6 +29,7 @@ scripts![
     every_machine_is_frozen,
     every_machine_is_frozen_while_another_is_dead,
     only_site_and_the_witness_wake_one_after_another,
+    site_goes_back_to_before_the_witness_froze,
     site_is_frozen_while_the_witness_is_dead,
     short_stalls_during_a_cut_do_not_add_up,
     wrong_clock_keeps_no_node_from_rejoining,
@@ -199,6 +200,34 @@ fn only_site_and_the_witness_wake_one_after_another(world: &mut World) {
         world.pause(node.into(), span);
     }
     world.run(ms(6000));
+    world.expect_service();
+}
+
+/// The witness has forgotten nothing, as a generation counter would confirm. But it has missed what site A settled
+/// by contact with site B, so it must not vouch for site A's old disks.
+fn site_goes_back_to_before_the_witness_froze(world: &mut World) {
+    cut_off_site_b(world);
+    world.stop_load();
+    world.wait(300..=400);
+    world.pause(W, ms(4000));
+    // No packet waits for it to wake.
+    world.cut(W, DATA);
+    world.back_up();
+    world.reconnect(A, B);
+    world.expect_service();
+    world.run(ms(1500));
+    world.kill(DATA);
+    let site_a = A & world.setup.nodes;
+    site_a.iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
+    world.run(ms(4000));
+    world.reconnect(W, DATA);
+    world.start(A);
+    world.expect_refusal_at(A);
+    world.expect_reason(A1, "site b to say what it has");
+    for node in site_a.iter() {
+        world.swap_disk(node, BadDisk::Earlier(world.machine(node).volumes.len() - 1));
+    }
+    world.start(DATA);
     world.expect_service();
 }
 
