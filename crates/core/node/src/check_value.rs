@@ -43,7 +43,13 @@ impl CheckValue {
             ledger::PaymentRequest::Step(it) => Self::of_request(it),
         });
         let others = commands.iter().filter(|it| it.payment().is_none()).map(Self::of_encoded);
-        requests.chain(others).chain(commands.iter().map(Self::of_order)).sum()
+        let places = commands.iter().map(|it| Self::of_order(it) + Self::of_origin(it));
+        requests.chain(others).chain(places).sum()
+    }
+
+    /// Covers the call that a transfer names. With another, it would count as replayed, or lose its mandate.
+    pub(crate) fn of_origin(command: &Command) -> Self {
+        command.payment().map(|it| Self::mix([it.origin().0])).unwrap_or_default()
     }
 
     /// Covers how a command depends on those before it. Without that, a transfer could overtake another,
@@ -76,6 +82,37 @@ impl CheckValue {
         let step =
             |sum: u64, word: u64| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         Self(words.into_iter().fold(N as u64, step))
+    }
+}
+
+/// On the wire, a batch's check value leaves its transfers' origins out, because earlier releases do. The sender
+/// subtracts those that it encodes, and the receiver adds those that it decodes, so a mismatch from before stays one.
+pub(crate) mod batch_on_the_wire {
+    use ledger::{Command, PartitionId};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::CheckValue;
+
+    fn of_origins(commands: &[Command]) -> CheckValue {
+        commands.iter().map(CheckValue::of_origin).sum()
+    }
+
+    pub fn serialize<S: Serializer>(
+        partition: &PartitionId,
+        commands: &[Command],
+        check: &CheckValue,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        (partition, commands, *check - of_origins(commands)).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<(PartitionId, Vec<Command>, CheckValue), D::Error> {
+        let (partition, commands, check): (_, Vec<_>, CheckValue) =
+            Deserialize::deserialize(deserializer)?;
+        let check = check + of_origins(&commands);
+        Ok((partition, commands, check))
     }
 }
 
@@ -115,6 +152,8 @@ mod tests {
     use service::{Reply, Sealed};
 
     use super::*;
+    use crate::Message;
+    use crate::disk::{ArchiveRead, WaitingScan};
 
     #[test]
     fn every_flipped_bit_of_a_request_changes_its_check_value() {
@@ -149,6 +188,43 @@ mod tests {
         let mut reply = Sealed::from(Reply::Changed { refusal: None, replayed: false });
         *reply.corrupt() = Reply::Changed { refusal: None, replayed: true };
         reply.open();
+    }
+
+    #[test]
+    fn a_transfer_that_names_another_call_is_noticed_on_either_side_of_the_wire() {
+        let (transfer, absent_below) = (Transfer::reservation(TransferId(1)), ArchiveOffset(0));
+        let batch = |call| {
+            vec![Command::Transfer(Request { transfer, origin: CallRef(call), absent_below })]
+        };
+        let (partition, check) = (ledger::PartitionId(0), CheckValue::of_commands(&batch(4)));
+        let encode =
+            |call| postcard::to_stdvec(&Message::Commands(partition, batch(call), check)).unwrap();
+        for (sent, logged) in [(4, 4), (5, 5), (4, 5)] {
+            let Ok(Message::Commands(_, _, check)) = postcard::from_bytes(&encode(sent)) else {
+                panic!("it is another message")
+            };
+            assert_eq!(check == CheckValue::of_commands(&batch(logged)), logged == 4);
+        }
+        let without_origin = CheckValue::of(&[transfer]).absent_below(absent_below);
+        let as_released = postcard::to_stdvec(&(partition, batch(4), without_origin)).unwrap();
+        assert_eq!(encode(4)[1..], as_released);
+    }
+
+    #[test]
+    #[should_panic(expected = "this node's memory is corrupt")]
+    fn a_scan_that_has_changed_while_it_waited_is_not_run() {
+        let placement = ledger::Placement { key: [0; 16], partitions: 1.try_into().unwrap() };
+        let ledger = ledger::Partition::new(ledger::PartitionId(0), placement);
+        let scan = |after| {
+            ledger::Scan::Audit(
+                ledger.plan_audit(ledger::AuditRequest::Entries { after, limit: 1 }).into(),
+            )
+        };
+        let (partition, member) = (ledger.id(), scan(0).member());
+        let read = ArchiveRead { partition, origin: CallRef(0), member, live: false };
+        let mut waiting = WaitingScan::from((read, scan(0)));
+        waiting.corrupt().1 = scan(1);
+        waiting.open();
     }
 
     /// An ordered transfer that became a plain one would be declined, as its account is in another partition.

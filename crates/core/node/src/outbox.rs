@@ -7,12 +7,12 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
-use ledger::{CallRef, Command, Epoch, PartitionId, Scan, Timestamp};
+use ledger::{CallRef, Command, Epoch, PartitionId, Timestamp};
 use replication::{NodeId, Route};
 
 use crate::barriers::Barriers;
 use crate::clocks::Doubt;
-use crate::disk::{ArchiveRead, Job, Lookup};
+use crate::disk::{Job, Lookup, WaitingScan};
 use crate::message::{Message, Query, QueryMessage, Request, Response, first_origin, gateway_of};
 use crate::{CheckValue, Effect, Time};
 
@@ -77,7 +77,7 @@ pub(crate) struct Outbox {
     /// The ID lookups and the archive scans that go to the disk as two batches, at the end of the
     /// poll.
     pub lookups: Vec<Lookup>,
-    pub scans: Vec<(ArchiveRead, Scan)>,
+    pub scans: Vec<WaitingScan>,
     pub effects: Vec<Effect>,
 }
 

@@ -32,13 +32,17 @@ pub enum AuditRequest {
     },
 }
 
-#[derive(Clone, Debug)]
+/// It is serialized only for its check value, which leaves out what it shares with the partition.
+#[derive(Clone, Debug, Serialize)]
 pub struct AuditScan {
     request: AuditRequest,
+    #[serde(skip)]
     in_memory: AuditLog,
+    #[serde(skip)]
     totals_in_memory: RedBlackTreeMapSync<CutoffNumber, CutoffTotals>,
     entries: List,
     cutoffs: List,
+    #[serde(skip)]
     latest_cutoff: Option<Arc<CutoffReport>>,
 }
 

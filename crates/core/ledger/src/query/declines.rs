@@ -71,7 +71,7 @@ pub struct DeclinesScanResult {
     pub read_at: Timestamp,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct DeclinesScan {
     pub(crate) request: DeclinesRequest,
     index: Index,

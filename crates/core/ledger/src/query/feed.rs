@@ -33,7 +33,7 @@ pub(crate) struct Index {
 }
 
 /// Covers `len` postings from number `first`. If that is one, the record is the posting itself.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 struct Tree {
     first: u64,
     len: u64,
@@ -154,7 +154,7 @@ pub struct FeedScanResult {
     pub complete_through: Option<CutoffNumber>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct FeedScan {
     pub(crate) member: MemberId,
     /// The number after the last posting to be read.

@@ -1,13 +1,15 @@
 //! Lets a scan leave out the records that are only in object storage, if it can tell that it needs none.
 //! Otherwise stores that are down would stop a question about today.
 
+use serde::Serialize;
+
 use crate::{ArchiveBatch, ArchiveOffset, Partition, Record, Timestamp};
 
 /// Most records have a time, so one of the first few on the disk will.
 const PROBES_MAX: usize = 64;
 
 /// The part of the archive that is on the disk.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) struct LocalRecords {
     pub start: ArchiveOffset,
     end: ArchiveOffset,

@@ -70,7 +70,7 @@ impl From<(&Posting, Option<&PostingDetail>)> for Line {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub enum Scan {
     Feed(FeedScan),
     Statement(StatementScan),

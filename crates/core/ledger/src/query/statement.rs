@@ -76,7 +76,7 @@ impl FirstOpenings {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct StatementScan {
     pub(crate) member: MemberId,
     request: StatementRequest,

@@ -7,13 +7,14 @@
 use std::mem;
 
 use ledger::{CallRef, Command};
+use serde::Serialize;
 use service::{Finality, MemberReply, Reply, RetryReason};
 
 use super::rationing::{Probe, Ration, Verdict};
 use crate::message::Response;
 use crate::outbox::{Outbox, Staged};
 
-#[derive(Default)]
+#[derive(Default, Serialize)]
 pub(super) struct Logging {
     /// Whether its commands have gone to a leader, and nothing says that they are lost or executed. Further
     /// commands are dropped meanwhile, which to the task is a lost message.
@@ -25,6 +26,8 @@ pub(super) struct Logging {
     has_copies: bool,
     /// How many partitions have yet to execute their share of its openings.
     open_shares: u16,
+    /// Each command has its own check value.
+    #[serde(skip)]
     held: Option<Box<Held>>,
 }
 

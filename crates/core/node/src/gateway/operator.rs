@@ -20,12 +20,12 @@ use crate::outbox::Outbox;
 
 pub(super) struct OperatorTask {
     pub task: Task,
-    call: Call,
+    call: Sealed<Call>,
     /// Its origin is filled in when it is logged.
     mandate: Sealed<Mandate>,
-    seeks_approval: bool,
+    seeks_approval: Sealed<bool>,
     /// While it does, the places of the acts that it asks about.
-    unanswered: Vec<usize>,
+    unanswered: Sealed<Vec<usize>>,
     credential: Credential,
     /// The voters that have been met, and whose keys are revoked.
     revoked: BTreeSet<Voter>,
@@ -35,16 +35,16 @@ impl OperatorTask {
     pub fn new(task: Task, call: Call, attribution: Attribution, credential: Credential) -> Self {
         let (origin, is_grave) = (CallRef(0), call.is_grave());
         let mandate = Mandate { origin, attribution, is_grave, approval: None, round: 0 }.into();
-        let (unanswered, revoked) = Default::default();
-        Self { task, call, mandate, seeks_approval: false, unanswered, credential, revoked }
+        let (call, unanswered, revoked) = (call.into(), Vec::new().into(), BTreeSet::new());
+        Self { task, call, mandate, seeks_approval: false.into(), unanswered, credential, revoked }
     }
 
     pub fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool {
-        self.seeks_approval && test(AuditLog::ADMIN_PARTITION) || self.task.involves(test)
+        *self.seeks_approval && test(AuditLog::ADMIN_PARTITION) || self.task.involves(test)
     }
 
     pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
-        if self.seeks_approval {
+        if *self.seeks_approval {
             let acts = self.call.acts();
             let acts = self.unanswered.iter().filter_map(|&place| acts.get(place).cloned());
             let query =
@@ -70,27 +70,28 @@ impl OperatorTask {
             Response::NeedsApproval(round) if round == self.mandate.round => {
                 let next = round.checked_add(1)?;
                 self.mandate.change(|it| it.round = next);
-                self.seeks_approval = true;
+                self.seeks_approval = true.into();
                 self.unanswered = match &self.task {
                     Task::Transfer(chain) => chain.unanswered_places(),
                     _ => vec![0],
-                };
+                }
+                .into();
             }
             // It is about other acts, if some have been answered since.
             Response::Approval { round, .. } if round != self.mandate.round => return None,
-            Response::Approval { found: None, is_two_person: true, .. } if self.seeks_approval => {
+            Response::Approval { found: None, is_two_person: true, .. } if *self.seeks_approval => {
                 return Some(self.refuse());
             }
-            Response::Approval { found: None, .. } if self.seeks_approval => {
+            Response::Approval { found: None, .. } if *self.seeks_approval => {
                 self.end_search(None);
             }
-            Response::Approval { found: Some(cover), .. } if self.seeks_approval => {
+            Response::Approval { found: Some(cover), .. } if *self.seeks_approval => {
                 if outbox.doubt.is_some_and(|it| it.may_have_reached(cover.approval.expires)) {
                     return Some(self.task.give_up(RetryReason::ClocksInDoubt));
                 }
                 self.take(*cover)?
             }
-            _ if self.seeks_approval => return None,
+            _ if *self.seeks_approval => return None,
             response => {
                 return outbox.accompany(self.mandate(origin), |outbox| {
                     self.task.on_response(response, origin, Caller::Operator, outbox)
@@ -113,7 +114,7 @@ impl OperatorTask {
         if let (Task::Transfer(chain), Some(&uncovered)) =
             (&mut self.task, self.unanswered.get(len))
         {
-            chain.cut_at(uncovered);
+            chain.change(|it| it.cut_at(uncovered));
         }
         self.end_search(Some(approval));
         Some(())
@@ -121,7 +122,7 @@ impl OperatorTask {
 
     fn end_search(&mut self, approval: Option<Approval>) {
         self.mandate.change(|it| it.approval = approval);
-        self.seeks_approval = false;
+        self.seeks_approval = false.into();
     }
 
     /// A chain keeps the answers of those transfers that had been decided before.

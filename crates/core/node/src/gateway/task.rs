@@ -43,7 +43,7 @@ pub(super) struct Cost {
 
 #[expect(clippy::large_enum_variant, reason = "nearly every task is a transfer")]
 pub(super) enum Task {
-    Transfer(TransferTask),
+    Transfer(Sealed<TransferTask>),
     Balance {
         account: Sealed<AccountId>,
         partition: PartitionId,
@@ -103,11 +103,11 @@ impl Task {
         let placement = &config.placement;
         match call {
             Call::Transfer(_) | Call::Chain(_) => {
-                Ok(Self::Transfer(TransferTask::new(call.transfers(), caller, placement)))
+                Ok(Self::Transfer(TransferTask::new(call.transfers(), caller, placement).into()))
             }
-            Call::PaymentChain(chain) => {
-                Ok(Self::Transfer(TransferTask::of_steps(chain.transfers(), caller, placement)))
-            }
+            Call::PaymentChain(chain) => Ok(Self::Transfer(
+                TransferTask::of_steps(chain.transfers(), caller, placement).into(),
+            )),
             Call::Batch(_) | Call::PaymentBatch(_) => {
                 unreachable!("the API splits a batch into transfers and chains")
             }
@@ -153,7 +153,7 @@ impl Task {
             }
             Call::Payment(call) => Ok(match *call {
                 PaymentCall::Begin(step) => {
-                    Self::Transfer(TransferTask::of_steps(&[step], caller, placement))
+                    Self::Transfer(TransferTask::of_steps(&[step], caller, placement).into())
                 }
                 PaymentCall::FollowUp(id, it) => {
                     Self::Step(Box::new(StepTask::new(id, it, caller, *placement).into()))
@@ -227,7 +227,7 @@ impl Task {
     /// Whether `test` holds for any partition that the task still needs.
     pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
         match self {
-            Self::Transfer(task) => task.involves(test),
+            Self::Transfer(task) => task.unchecked().involves(test),
             Self::Balance { partition, .. } => test(*partition),
             Self::Query(query) => query.involves(&test),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
@@ -244,7 +244,7 @@ impl Task {
     /// Sends the task's requests. It is safe to repeat at any step.
     pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
         match self {
-            Self::Transfer(task) => task.start(origin, outbox),
+            Self::Transfer(task) => task.change(|it| it.start(origin, outbox)),
             &mut Self::Balance { account, partition } => {
                 outbox.read(partition, origin, Query::Account(*account))
             }
@@ -270,7 +270,7 @@ impl Task {
     /// Returns the reply for a call that cannot finish.
     pub fn give_up(&mut self, reason: RetryReason) -> Reply {
         match self {
-            Self::Transfer(task) => task.give_up(reason),
+            Self::Transfer(task) => task.change(|it| it.give_up(reason)),
             Self::Operator(it) => it.task.give_up(reason),
             _ => Reply::Retry(reason),
         }
@@ -292,7 +292,9 @@ impl Task {
             self.start(origin, outbox);
         }
         match (self, response) {
-            (Self::Transfer(task), response) => task.on_response(response, origin, outbox),
+            (Self::Transfer(task), response) => {
+                task.change(|it| it.on_response(response, origin, outbox))
+            }
             (Self::Balance { .. }, Response::Account(_, account)) => Some(match account {
                 Some(account) if caller.acts_for(account.member) => Reply::Account(account),
                 Some(_) => Reply::Forbidden,

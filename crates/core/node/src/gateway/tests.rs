@@ -97,6 +97,15 @@ fn a_call_whose_caller_has_changed_while_it_waited_does_not_go_on() {
 }
 
 #[test]
+#[should_panic(expected = "this node's memory is corrupt")]
+fn a_call_whose_flags_have_changed_while_it_waited_is_not_refused() {
+    let Fixture { mut gateway, mut outbox, .. } = Fixture::with_calls(1, LEADER);
+    let origin = gateway.calls.oldest();
+    gateway.calls.get(origin).unwrap().logging.corrupt().has_logged ^= true;
+    gateway.give_up(origin, RetryReason::Overloaded, &mut outbox);
+}
+
+#[test]
 fn a_caller_whose_queue_stands_is_refused_at_once_and_another_is_not() {
     let mut fixture = Fixture::with_calls(10, LEADER);
     let mut is_refused_after = |wait: Time, caller| {

@@ -18,7 +18,7 @@ use ledger::{
 use replication::Applied;
 
 use super::Replica;
-use crate::disk::{ArchiveRead, Job, Replayed};
+use crate::disk::{ArchiveRead, Job, Replayed, WaitingScan};
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
 use crate::{Effect, Time, Tuning, group};
@@ -96,7 +96,7 @@ struct LogBytes {
 #[derive(Debug)]
 enum Output {
     Records(ArchiveBatch),
-    Scan(ArchiveRead, Scan),
+    Scan(WaitingScan),
     VerifyImage(Box<VerifyImage>),
     BackupCut(Box<BackupCut>),
     Watermark(Watermark),
@@ -175,7 +175,7 @@ impl Replica {
     pub fn drop_waiting_scans(&mut self, outbox: &mut Outbox) {
         for (epoch, output) in mem::take(&mut self.storage.unstable) {
             match output {
-                Output::Scan(read, _) => self.scan_finished(read, None, outbox),
+                Output::Scan(scan) => self.scan_finished(scan.0, None, outbox),
                 other => self.storage.unstable.push_back((epoch, other)),
             }
         }
@@ -292,7 +292,7 @@ impl Replica {
     pub(super) fn submit_scan(&mut self, read: ArchiveRead, scan: Scan, outbox: &mut Outbox) {
         self.take_records();
         let epoch = self.storage.unstable.back().map(|&(epoch, _)| epoch).unwrap_or_default();
-        self.storage.unstable.push_back((epoch, Output::Scan(read, scan)));
+        self.storage.unstable.push_back((epoch, Output::Scan((read, scan).into())));
         self.release_stable(outbox);
     }
 
@@ -351,7 +351,7 @@ impl Replica {
                     storage.submitted = records.end();
                     outbox.disk(Job::Archive(self.id, records));
                 }
-                Output::Scan(read, scan) => outbox.scans.push((read, scan)),
+                Output::Scan(scan) => outbox.scans.push(scan),
                 Output::VerifyImage(image) => outbox.effects.push(Effect::VerifyImage(image)),
                 Output::BackupCut(cut) => storage.backup_cut = Some(cut.into()),
                 Output::Watermark(watermark) => storage.stable_watermark = watermark,

@@ -244,7 +244,7 @@ fn scan_job(scan: Scan) -> Job {
         member: scan.member(),
         live: false,
     };
-    Job::ReadArchive(vec![(read, scan)])
+    Job::ReadArchive(vec![(read, scan).into()])
 }
 
 #[test]
