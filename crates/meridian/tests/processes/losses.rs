@@ -245,6 +245,33 @@ fn a_restore_announces_the_loss_that_its_backup_followed() {
     assert!(file.contains(r#""loss": "unknown""#), "{file}");
 }
 
+/// This host asks for no status, and so gets no record of the finding.
+fn find_the_loss_unseen_after_a_backup(dir: &TestDir) {
+    resume_without_the_disk_of_a3(dir);
+    until(|| dir.spawn("backup take --to backups --cluster lab.json").finish().0 == Some(0));
+    lab(dir, &["start a3"]);
+    until(|| {
+        crate::monitoring::get(dir, "b1", "/metrics").1.contains("\nmeridian_transfers_lost 1")
+    });
+}
+
+#[test]
+fn a_restore_announces_a_loss_that_only_an_object_store_knows_of() {
+    let dir = lose_an_invoice_on_all_disks_but_one();
+    let (file, store) = (dir.path().join("lab.json"), dir.path().join("north"));
+    let stores = ["north", "south"].map(|name| {
+        fs::create_dir(dir.path().join(name)).unwrap();
+        json!({"name": name, "folder": dir.path().join(name)})
+    });
+    let mut cluster: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    cluster["history"] = json!({"keep_local": "1 GB", "stores": stores});
+    fs::write(file, cluster.to_string()).unwrap();
+    find_the_loss_unseen_after_a_backup(&dir);
+    until(|| store.join(format!("v1/{}/loss", dir.cluster().id)).exists());
+    lab(&dir, &["restore --from backups"]);
+    assert_eq!(dir.cluster().predecessor.unwrap().loss, config::Loss::Unknown);
+}
+
 #[test]
 fn a_restore_announces_a_loss_that_was_found_after_its_backup() {
     let dir = lose_an_invoice_on_all_disks_but_one();
@@ -622,12 +649,7 @@ mod known_issues {
     #[should_panic(expected = "the restore hides the loss")]
     fn a_restore_announces_a_loss_that_only_the_old_nodes_knew_of() {
         let dir = lose_an_invoice_on_all_disks_but_one();
-        resume_without_the_disk_of_a3(&dir);
-        until(|| dir.spawn("backup take --to backups --cluster lab.json").finish().0 == Some(0));
-        lab(&dir, &["start a3"]);
-        until(|| {
-            crate::monitoring::get(&dir, "b1", "/metrics").1.contains("\nmeridian_transfers_lost 1")
-        });
+        find_the_loss_unseen_after_a_backup(&dir);
         lab(&dir, &["restore --from backups"]);
         let loss = dir.cluster().predecessor.unwrap().loss;
         assert_eq!(loss, config::Loss::Unknown, "the restore hides the loss");

@@ -13,6 +13,15 @@ pub fn open_stores(cluster: &Cluster, site: Option<Site>) -> Result<Option<Arc<S
     let Some(history) = cluster.history.as_ref().filter(|_| site != Some(Site::Witness)) else {
         return Ok(None);
     };
+    open_stores_with_key(history, &cluster.placement()?.key, site).map(Some)
+}
+
+/// The same for a restore, which has the placement key from its backup.
+pub fn open_stores_with_key(
+    history: &History,
+    placement_key: &[u8; 16],
+    site: Option<Site>,
+) -> Result<Arc<Stores>> {
     let mut stores: Vec<_> = history.stores.iter().collect();
     stores.sort_by_key(|store| store.site != site);
     let is_far = |it: &ObjectStore| {
@@ -20,8 +29,7 @@ pub fn open_stores(cluster: &Cluster, site: Option<Site>) -> Result<Option<Arc<S
     };
     let backends =
         stores.into_iter().map(|it| Ok(backend(it)?.far(is_far(it)))).collect::<Result<_>>()?;
-    let key = Key::derive(&cluster.placement()?.key);
-    Ok(Some(Stores::new(backends, key, Deadlines::default())?.into()))
+    Ok(Stores::new(backends, Key::derive(placement_key), Deadlines::default())?.into())
 }
 
 pub(crate) fn settings(history: &History) -> Settings {

@@ -16,6 +16,11 @@ impl Replicator {
         self.remains_hold_lost_commits || self.replicas.iter().any(Replica::holds_lost_commits)
     }
 
+    /// Whether the ledger has been found to have had two histories.
+    pub fn knows_of_a_loss(&self) -> bool {
+        self.cluster.loss().is_some()
+    }
+
     /// Whether the peer's state is of another history than this node's, so that nothing it says about
     /// the ledger may be believed.
     pub fn has_diverged_from(&self, peer: NodeId) -> bool {

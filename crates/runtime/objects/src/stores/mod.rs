@@ -1,6 +1,7 @@
 //! All the stores together. Each is meant to hold every object.
 
 mod inspect;
+mod loss_note;
 mod read;
 mod survey;
 mod upload;
