@@ -1258,6 +1258,24 @@ fn add_a4_and_never_start_it() -> (World, Topology) {
     (world, topology)
 }
 
+/// Both ledgers end with the same topology, and are shown the same by a4.
+fn expect_a4_to_be_named_only_if_it_was_not_removed(meanwhile: fn(&mut World)) {
+    let (mut honest, lost) = add_a4_and_never_start_it();
+    honest.node(1).change_machines(&Change::Remove { name: "a4".into(), since: 1 }).unwrap();
+    replace_b3(&mut honest, 1);
+    let mut world = World::founded_as_in_production();
+    replace_b3(&mut world, 4);
+    assert_eq!(world.node(1).topology(), honest.node(1).topology());
+    [&mut honest, &mut world].into_iter().for_each(meanwhile);
+    assert!(!names_a4(honest, &lost), "a false alarm");
+    assert!(names_a4(world, &lost), "a4 is not named");
+}
+
+#[test]
+fn the_status_names_a_machine_without_replicas_although_the_ledger_could_have_removed_it() {
+    expect_a4_to_be_named_only_if_it_was_not_removed(|_| ());
+}
+
 /// a4's topology names no commit of the lost history. But the ledger has had too few versions to have removed it.
 #[test]
 fn the_status_names_a_machine_of_a_lost_history_that_never_had_a_replica() {
@@ -1336,18 +1354,15 @@ fn one_source_whose_archive_differs_shows_no_loss() {
 mod known_issues {
     use super::*;
 
-    /// The first assertion is the proof: the ledger is shown the same, and has the same, as one that removed a4.
+    /// No node stores the machines of earlier versions.
     #[test]
     #[should_panic(expected = "a4 is not named")]
-    fn the_status_names_a_machine_without_replicas_although_the_ledger_could_have_removed_it() {
-        let (mut honest, lost) = add_a4_and_never_start_it();
-        honest.node(1).change_machines(&Change::Remove { name: "a4".into(), since: 1 }).unwrap();
-        replace_b3(&mut honest, 1);
-        let mut world = World::founded_as_in_production();
-        replace_b3(&mut world, 4);
-        assert_eq!(world.node(1).topology(), honest.node(1).topology());
-        assert!(!names_a4(honest, &lost), "a false alarm");
-        assert!(names_a4(world, &lost), "a4 is not named");
+    fn the_status_names_a_machine_that_could_have_been_removed_although_every_node_has_restarted() {
+        expect_a4_to_be_named_only_if_it_was_not_removed(|world| {
+            world.kill(ALL);
+            world.start(&[1, 2, 3, 4, 5, 7]);
+            world.run(3 * SECOND);
+        });
     }
 
     /// No leader can say that it lacks a3's topology, because they all start together.
