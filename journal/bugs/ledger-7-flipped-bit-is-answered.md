@@ -34,7 +34,7 @@ Every call and every command now has a check value, and not only transfers. So h
 takes it, is `Sealed`: it cannot be read without a comparison, and a mismatch stops the process. These values come from `Serialize`, so a new field is covered without any further code.
 
 A reply now stays sealed until the API encodes it, and so does each transfer and result that waits in a batch. The disk's threads seal what they have read. A page, a lookup, a later step and a member's own change
-are sealed whole between two responses, flags included. A chain is not, since hashing it for each response would take a time that grows with its square, so it seals its caller and its permission.
+are sealed whole between two responses, flags included. A chain's lists are not, since hashing them for each response would take a time that grows with its square.
 The tests are `a_transfer_that_has_changed_while_it_waited_for_its_turn_is_not_started` and `a_page_whose_cursor_has_changed_while_it_waited_is_not_given`. Speed was not measured.
 
 Who has asked, and where the reply goes, are now covered too: the caller on its way to the gateway and while its call waits, an operator's mandate, a reply's tag, and the slot of its responder.
@@ -47,9 +47,16 @@ The tests are `a_call_whose_caller_has_changed_while_it_waited_does_not_go_on` a
 | The bytes between TLS and the parser, and between the encoder and TLS | Move the wrong money, or change an answer | No fix is possible, as below |
 | A value while a thread computes with it, and the one comparison with a limit | Give a wrong answer before the node halts | No fix is possible on one node |
 | A connection's caller and stream numbers, pointers, and the program's own code | Act for another member, or misdirect a reply | Much of it is in libraries |
-| A chain's indexes, a call's flags such as whether it has logged, and the copy of an operator's call that finds its approval | Give a refusal in place of an unknown outcome, or find the wrong approval | Not built. Most change with each response |
-| The call that a transfer's command names | Set `replayed` wrongly, or part an operator's transfer from its mandate | Not built. Its check value travels between nodes, so it needs a new protocol |
-| A scan that waits for the disk | Read the wrong page | Not built. A scan can share large structures, such as the audit log, which each would have to hash |
+| The parts of the audit log that a waiting scan shares with its partition | Change an entry or a cut-off in one page | They have no check value in the partition either |
+| Which stage each transfer of a chain is in, the state of an admin call's task, and the revoked voters that an operator's call has met | Skip or repeat a step, or find the wrong approval | Not built |
+
+Three earlier rows are closed. Speed was not measured. A transfer's gateway hashes some tens of bytes about ten more times for each response.
+
+| What | How | Test |
+|---|---|---|
+| A chain's indexes, a call's flags, and the copy of an operator's call | They are sealed between two responses. A chain's lists are left out, so the work stays linear | `a_chain_whose_index_has_changed_while_it_waited_gives_no_reply`, `a_call_whose_flags_have_changed_while_it_waited_is_not_refused` |
+| The call that a transfer's command names | It is part of the batch's sum. We had thought that this needs a new protocol, but the encoder can subtract that part and the decoder add it again | `a_transfer_that_names_another_call_is_noticed_on_either_side_of_the_wire` |
+| A scan that waits for the disk | It is sealed until a thread runs it, without what it shares | `a_scan_that_has_changed_while_it_waited_is_not_run` |
 
 We did not have a second node confirm each answer, which would add a hop to every call. Not even that would close the gap.
 A member that sends the amount 3, and one that sends 1 whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.

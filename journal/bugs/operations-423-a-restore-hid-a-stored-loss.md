@@ -15,8 +15,11 @@ The manifest records whether any node's status told of a loss. A restore of such
 
 An earlier backup cannot know of the finding, so a restore also looks at the later backups in the directory, and at its own host's record. `meridian status` writes that when it shows the finding, and `recover` when it announces any loss.
 
+If the ledger has object stores, each data node that knows of the finding also creates `v1/LEDGER/loss` in each, and tries every 10 s until it has. A restore asks the stores of `--succeeds` and `--stores-of`.
+It passes over one that does not answer, because the disaster may have taken that too. The note is not signed, so whoever can write to a store can make a restore announce a loss of any age.
+
 ## Why no more is possible
-That leaves a host that never saw the finding, with no later backup. Take two histories.
+That leaves a host that never saw the finding, with no later backup, and no store that has the note and answers. Take two histories.
 
 1. The power fails at T. The ledger resumes with a3 on an empty disk, and is backed up. Every node is then destroyed.
 2. The same, but a transfer had settled after T, and the disks had gone back. Just before the end, a3's own disk returns, and the nodes store the finding.
@@ -24,11 +27,11 @@ That leaves a host that never saw the finding, with no later backup. Take two hi
 Up to a3's return the running nodes have the same inputs, so the backup and the admin host are the same. They are all that a restore has.
 In the first it must give members a `resend_since`, so it gives the same in the second.
 
-Asking the old nodes cannot help, because they are gone, and a restore refuses while any answers. A note in the object stores would cover only ledgers that have stores, and a finding that had time to arrive. We did not build that.
+Asking the old nodes cannot help, because they are gone, and a restore refuses while any answers.
 Until the nodes are gone, the alert on `meridian_transfers_lost` fires, and one `meridian status` on the host records the loss.
 
 ## Tests
-`a_restore_announces_the_loss_that_its_backup_followed`, and `a_restore_announces_a_loss_that_was_found_after_its_backup`, which failed without the second part. Both use real processes.
+`a_restore_announces_the_loss_that_its_backup_followed`, and `a_restore_announces_a_loss_that_was_found_after_its_backup`, which failed without the second part. Both use real processes, as does `a_restore_announces_a_loss_that_only_an_object_store_knows_of`.
 `a_restore_announces_a_loss_that_only_the_old_nodes_knew_of` is expected to fail.
 
 ## Cost

@@ -153,5 +153,14 @@ A log whose replica has moved away meanwhile fetches nothing, so the proof above
 [An attempt](../experiments/lost-histories/README.md) to keep such logs set healthy nodes apart. The node's other partitions are still compared.
 A disk whose term is forgotten is still *too old to compare*, which loses nothing.
 
-## Two holes that a reviewing model found
-Both are by reading, and have no test yet. Lost records can still be replaced if the peer cannot read those bytes (`skip_matching_prefix`), or if the replay is under way and the source's archive is a strict prefix of this one (`ask`).
+## The replay comes first
+A reviewing model found two holes by reading. Lost records were still replaced if the peer could not read those bytes, or if the replay was under way and the source's archive was a strict prefix of this one.
+We then found two more. A fetch did not wait for records that a power loss had taken from the archive. And a replay's last batch never reached the disk if it ended in an epoch that the log does not make stable. For a short log, that batch can be everything.
+
+One rule replaces the special cases: a fetch begins only once the replica has replayed its log, and the disk has confirmed every stable record of it. Confirmed records were already safe.
+Each fetch now waits for that replay. We did not measure the time.
+
+The tests are `a_node_is_named_if_only_the_replay_of_its_log_shows_the_lost_transfer`, on real processes with forged archives, and `a_fetch_does_not_overtake_the_records_of_the_replay`.
+The first also passes with `4702c5b8`, whose replay won the race in our runs, so it guards the path and does not show the bug.
+`a_node_is_named_if_only_its_archive_shows_the_lost_transfer` had relied on the last hole: its node's log now writes true records after the forged ones. So it forges the peers' archives instead.
+A stranded log cannot be replayed, so only its marks are compared, like those of a replica that has moved.

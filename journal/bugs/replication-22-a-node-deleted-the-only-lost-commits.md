@@ -89,6 +89,9 @@ That also shows a machine that was *replaced* only in the lost history, which no
 2. Version 1 is lost. b3 is replaced four times.
 
 a4 has the same disk in both, and the ledger the same topology, so whatever names a4 in the second raises a false alarm in the first.
-`the_status_names_a_machine_without_replicas_although_the_ledger_could_have_removed_it` checks that they are equal, and is then expected to fail.
-Only a list of all former machines would differ. That needs a new format and protocol, and could not cover the removals so far. We did not build it.
+Only a list of former machines differs. Each process now keeps one, of the versions that it has adopted, and other machines under one of those numbers prove a loss. That needs no new format or protocol.
+`the_status_names_a_machine_without_replicas_although_the_ledger_could_have_removed_it` has left the known issues with the same steps. It was not run on real processes.
+
+The list is not stored, so the case stays open once every data node has restarted: `the_status_names_a_machine_that_could_have_been_removed_although_every_node_has_restarted` is expected to fail.
+A log entry would not do, because logs are compacted. The node's state, the topology and a checkpoint's header would each need a new format, which we did not build.
 The machine keeps its disk. It holds transfers only if, besides, both histories have the same term at each of its moves, and the ledger has made a later move in each of those groups.

@@ -34,3 +34,4 @@ Left to try is the exception only while the site's replicas are the very process
 
 ## Tests
 `only_site_and_the_witness_freeze_in_turn` is expected to fail.
+`site_goes_back_to_before_the_witness_froze` follows the tester's steps, and guards against that mistake. The simulator has no generation counter, so a fix that reads one must give it to this script's witness.

@@ -1,6 +1,6 @@
 # 680: Two archives that lack a replica's records prove a loss
 
-**Status:** Current. It adds to [406](406-pin-the-place-where-a-replica-was-last-heard.md).
+**Status:** Current, but [every fetch now waits for the replay](../bugs/promises-2-a-node-with-lost-commits-waited-silently.md#the-replay-comes-first), because the narrower rule had holes. It adds to [406](406-pin-the-place-where-a-replica-was-last-heard.md).
 
 ## Problem
 No bounded record lets the logs show every lost commit ([promises-2](../bugs/promises-2-a-node-with-lost-commits-waited-silently.md)). The archives can, but a false finding ends in a recovery that announces a loss of any age.
