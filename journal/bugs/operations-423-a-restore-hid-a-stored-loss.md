@@ -16,7 +16,7 @@ The manifest records whether any node's status told of a loss. A restore of such
 An earlier backup cannot know of the finding, so a restore also looks at the later backups in the directory, and at its own host's record. `meridian status` writes that when it shows the finding, and `recover` when it announces any loss.
 
 If the ledger has object stores, each data node that knows of the finding also creates `v1/LEDGER/loss` in each, and tries every 10 s until it has. A restore asks the stores of `--succeeds` and `--stores-of`.
-It passes over one that does not answer, because the disaster may have taken that too. The note is not signed, so whoever can write to a store can make a restore announce a loss of any age.
+It passes over one that does not answer, because the disaster may have taken that too. The note holds a value that is derived from the cluster's key, so a store can withhold it but not forge it.
 
 ## Why no more is possible
 That leaves a host that never saw the finding, with no later backup, and no store that has the note and answers. Take two histories.

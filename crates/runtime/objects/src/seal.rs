@@ -48,6 +48,11 @@ impl Key {
         [0, 1].map(|word| u64::from_le_bytes(bytes.as_chunks().0[word]))
     }
 
+    /// What shows that a node, and not a store, has noted a loss in this ledger.
+    pub(crate) fn proof_of_loss(&self, ledger: uuid::Uuid) -> Bytes {
+        Bytes::copy_from_slice(&self.bytes_for(format!("loss in {ledger}").as_bytes()))
+    }
+
     fn bytes_for(&self, purpose: &[u8]) -> [u8; 32] {
         let (mut bytes, info) = ([0; 32], [purpose]);
         let derived = self.0.expand(&info, HKDF_SHA256);
