@@ -43,6 +43,7 @@ Nothing on the machine then shows that time has passed, and it stamps entries by
 | [The leader logs a command only after a round trip](../experiments/early-time/leader-probes.patch) that shows a peer's clock in step, and waits 200 ms if one is not | 0 | A jump of one peer's clocks paused the ledger |
 
 [Decision 790](../decisions/790-a-leader-probes-a-peers-clock.md) finishes the last one, and has its cost. A peer that has lost the same time still vouches for the leader, until the other site's reports arrive.
+`leader_and_its_neighbour_that_lose_the_same_time_give_no_early_one` is expected to fail for that reason, and does in 18 of 18 seeds.
 
 ## Tests
 `reverted_leader_gives_no_early_settlement_time` and `leader_that_is_reverted_by_any_short_time_gives_no_early_one` each fail in 3 seeds of 6 without the fix.

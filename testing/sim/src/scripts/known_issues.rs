@@ -59,6 +59,7 @@ known_issues![
     link_that_flaps_briefly_costs_one_pause => "flaps have each held a transfer up",
     leader_that_stalls_twice_a_second_hands_over_within_500_ms => "a1 still leads",
     site_that_stays_behind_while_leaders_change_keeps_few_fallbacks: ProductionRoles => "keeps [FallbackId",
+    leader_and_its_neighbour_that_lose_the_same_time_give_no_early_one: ProductionRoles => "before its transfer was sent",
 ];
 
 /// Until the second stall, the first looks like a hiccup, which must cause no election.
@@ -225,4 +226,17 @@ fn site_dies_just_after_a_learner_of_the_other_has_got_a_vote(world: &mut World)
     super::second_site::witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters(
         world,
     );
+}
+
+/// a2's answer to a1's probe is in step with a1's wrong time. The five other machines have the right one.
+fn leader_and_its_neighbour_that_lose_the_same_time_give_no_early_one(world: &mut World) {
+    let snapshots = take_snapshots_after(world, [A1, A2], |it| it.quiesce());
+    world.cut(ALL, ALL);
+    world.run(ms(750));
+    snapshots.into_iter().for_each(|snapshot| revert(world, snapshot));
+    let now = world.now;
+    (A1 | A2).iter().for_each(|node| world.machine_mut(node).wall_clock.set(now, -750, 100));
+    world.repair_links();
+    world.pay_until_settled(A1);
+    super::wide_quorums::let_the_sides_meet(world);
 }
