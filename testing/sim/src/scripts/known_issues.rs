@@ -45,6 +45,7 @@ known_issues![
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
+    reverted_leader_beside_a_slow_clock_gives_no_early_time: ProductionRoles => "before its transfer was sent",
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
     lone_site_that_is_cut_from_the_witness_loses_its_leader => "partitions settle transfers and",
     cut_leaves_a_learner_of_the_witnesss_side_on_the_other: ProductionRoles => "partitions settle transfers",
@@ -101,6 +102,26 @@ fn only_site_and_the_witness_freeze_in_turn(world: &mut World) {
 /// It stands for any corruption that every check on one machine misses. A read asks no second machine.
 fn node_whose_wrong_balance_fits_its_check_value_does_not_report_it(world: &mut World) {
     expect_no_wrong_balance(world, |world, account| world.corrupt_balance(B3.id(), account));
+}
+
+/// a2's clock is behind a1's even after the revert, so its answer to a probe counts as in step.
+fn reverted_leader_beside_a_slow_clock_gives_no_early_time(world: &mut World) {
+    let [snapshot] = take_snapshots_after(world, [A1], |world| {
+        world.kill(A2);
+        let now = world.now;
+        world.machine_mut(A2.id()).wall_clock.set(now, -30_000, 100);
+        world.start(A2);
+        world.run(ms(3_000));
+        world.quiesce();
+    });
+    world.cut(ALL, ALL);
+    world.run(ms(750));
+    revert(world, snapshot);
+    let now = world.now;
+    world.machine_mut(A1.id()).wall_clock.set(now, -750, 100);
+    world.repair_links();
+    world.pay_until_settled(A1);
+    super::wide_quorums::let_the_sides_meet(world);
 }
 
 /// To a2, b1 and the three others, this is the same as if a1 and b2 had died, in which case they must serve.
