@@ -632,6 +632,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-650](bugs/liveness-650-waits-that-bare-scripts-hid.md) | Scripts that ran with bare majorities hid five waits | Open |
 | [liveness-760](bugs/liveness-760-a-leader-without-a-time-started-empty-epochs.md) | A leader that waited for the witness's clock started empty epochs | Fixed |
 | [liveness-766](bugs/liveness-766-many-revocations-choke-a-thin-link.md) | With thousands of revocations, a restart could choke a thin link to the witness | Fixed |
+| [liveness-870](bugs/liveness-870-probes-piled-up-before-rules-8.md) | Before rules 8, a leader's probes piled up | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |

@@ -1,5 +1,7 @@
 //! Scripts about a leader's check of its time against a clock that was read after the call arrived.
 
+use node::Message;
+
 use super::degraded::lose_site_b;
 use super::duplicates::{quiesce_and_take_snapshot, revert};
 use super::scripts;
@@ -14,6 +16,7 @@ scripts![
     leader_that_is_reverted_with_its_wall_clock_beside_a_dead_machine_gives_no_early_time: ProductionRoles,
     jump_of_both_clocks_of_one_peer_delays_no_transfer: ProductionRoles,
     jump_of_both_clocks_of_the_only_peer_causes_no_pause: ProductionRoles,
+    leader_sends_no_probe_until_the_rules_are_switched: FirstRules,
 ];
 
 /// Nothing on a1 shows that time has passed.
@@ -56,6 +59,16 @@ fn jump_of_both_clocks_of_the_only_peer_causes_no_pause(world: &mut World) {
     world.quiesce_among_the_running();
     jump_both_clocks(world, A2);
     expect_prompt_transfers(world, 100);
+}
+
+/// Nothing waits for the answers yet, so each probe would stay open for ever.
+fn leader_sends_no_probe_until_the_rules_are_switched(world: &mut World) {
+    world.network.hold =
+        Some(Box::new(|it| matches!(it.message, Message::Clock(_)) && it.goes(DATA, DATA)));
+    world.pay_until_settled(A1);
+    world.network.hold = None;
+    let probes = world.network.release(world.now, |_| true);
+    check!(probes == 0, "{probes} probes were sent under rules {}", world.rules());
 }
 
 fn jump_both_clocks(world: &mut World, node: Nodes) {

@@ -117,12 +117,12 @@ impl ExecutionStage {
 
     /// Answers the peers' probes, releases the commands whose time has been checked, and probes for the rest.
     fn probe_clocks(&mut self) {
+        let peers_answer = self.peers_answer_probes();
         let Self { probes, clocks, replicas, outbox, .. } = self;
         let (now, wall_clock) = (outbox.now, outbox.wall_clock);
         for (peer, answer) in probes.answers(clocks, wall_clock, now) {
             outbox.send(peer, Message::Clock(answer));
         }
-        let peers_answer = replicas.values().any(|it| it.ledger().rules() >= Rules::CLOCK_PROBES);
         let checked_until = if peers_answer { probes.check(clocks, now) } else { Time::MAX };
         replicas.values_mut().for_each(|it| it.release_backlog(checked_until));
         if self.probe_due().is_some_and(|it| it <= now) {
@@ -133,7 +133,11 @@ impl ExecutionStage {
 
     fn probe_due(&self) -> Option<Time> {
         let arrived = self.replicas.values().filter_map(Replica::last_arrival_that_needs_a_time);
-        self.probes.due(arrived.max()?, &self.clocks)
+        self.probes.due(arrived.max()?, &self.clocks).filter(|_| self.peers_answer_probes())
+    }
+
+    fn peers_answer_probes(&self) -> bool {
+        self.replicas.values().any(|it| it.ledger().rules() >= Rules::CLOCK_PROBES)
     }
 
     fn check_memory(&self) -> Result<(), Halt> {
