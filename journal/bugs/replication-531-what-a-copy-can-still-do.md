@@ -45,6 +45,9 @@ Nothing on the machine then shows that time has passed, and it stamps entries by
 [Decision 790](../decisions/790-a-leader-probes-a-peers-clock.md) finishes the last one, and has its cost. A peer that has lost the same time still vouches for the leader, until the other site's reports arrive.
 `leader_and_its_neighbour_that_lose_the_same_time_give_no_early_one` is expected to fail for that reason, and does in 18 of 18 seeds.
 
+A neighbour whose clock is simply behind vouches for it too, as a model found on real processes. With a2 30 s behind, 4 of 4 transfers got times about 550 ms early, and 1 of 4 late payments settled.
+`reverted_leader_beside_a_slow_clock_gives_no_early_time` is expected to fail. We have tried no fix. One could compare each answer with that peer's own last reading.
+
 ## Tests
 `reverted_leader_gives_no_early_settlement_time` and `leader_that_is_reverted_by_any_short_time_gives_no_early_one` each fail in 3 seeds of 6 without the fix.
 The scripts that revert a machine across a cut no longer excuse early times, and `reverted_machine_is_in_two_majorities_of_the_only_site` then fails in 5. No real virtual machine was reverted.

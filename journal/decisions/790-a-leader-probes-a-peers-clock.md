@@ -32,5 +32,10 @@ On real processes, with the leader's clocks held still for 0.6 s, a payment that
 A call waits for one more round trip within the leader's site, or between the sites if the leader is alone in its own, and for up to 250 µs before that.
 A busy leader sends at most 4,000 probes a second, usually to two peers.
 
+With confirmed payments, p50 was 14, 19 and 17 ms with probes, and 59 (a first run), 13 and 16 on `4702c5b8`. [Both miss the aim](../bugs/ledger-73-confirmed-payments-miss-their-aims.md#later-misses-with-both-sites), and the runs vary too much to show the probes' share.
+Plain transfers had a p50 of 7.0 ms and a p99 of 9.5, against 5.5 and 7.1 on `45a28ac3`. That includes the cost of every other fix since.
+
 ## What remains
 A loss of under 50 ms passes. So does any loss that the answering peer shares, as when a whole site is suspended. Asking the other site would close that, at the price of a round trip between the sites for every call.
+
+A neighbour whose clock is behind by as much as the leader has lost also counts as in step: see [replication-531](../bugs/replication-531-what-a-copy-can-still-do.md).
