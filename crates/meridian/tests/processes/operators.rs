@@ -816,6 +816,43 @@ fn one_operator_can_replace_dead_machines_and_a_replacement_that_never_ran() {
 }
 
 #[test]
+fn a_second_operator_confirms_a_replacement_whose_revocation_was_refused() {
+    let (house, mut address) = (House::under_the_rule(), unused_addresses());
+    house.lab(&["kill witness"]);
+    for node in ["a1", "a2", "a3", "b1", "b2"] {
+        house.lab(&[&format!("stop {node}"), &format!("start {node}")]);
+        let read =
+            || https_once(&house.0.cluster(), Caller::Operator, node, "GET /v1/accounts/1", "");
+        until(|| read().is_ok_and(|it| it.0 == 200));
+    }
+    house.until_a1_sees("b3", true);
+    house.lab(&["kill b3"]);
+    house.until_a1_sees("b3", false);
+    let [b3, witness] = ["b3", "witness"].map(|node| {
+        format!("machines replace {node} --at {}/{} --stopped b3,witness", address(), address())
+    });
+    until(|| house.0.spawn(&format!("{b3} --cluster lab.json")).finish().0 == Some(0));
+
+    let old = house.key_of("witness");
+    let is_revoked = |key| {
+        let policy = house.https("alice", "a1", "GET /v1/policy", Value::Null).1;
+        serde_json::from_value::<config::Policy>(policy).unwrap().is_revoked(key)
+    };
+    for _ in 0..2 {
+        house.0.refuse(&format!("{witness} --as alice --cluster lab.json"), "second operator");
+        assert!(house.key_of("witness") == old && !is_revoked(old));
+    }
+    house.yes("machines refresh");
+    let since = house.0.cluster().node("witness").unwrap().since;
+    for operator in ["bob", "alice"] {
+        house.yes(&format!("{witness} --as {operator}"));
+        assert_eq!([old, house.key_of("witness")].map(is_revoked), [true, false]);
+        assert_eq!(house.0.cluster().node("witness").unwrap().since, since);
+    }
+    house.serves();
+}
+
+#[test]
 fn one_operator_can_end_the_rotation_of_every_node_in_turn() {
     let house = House::under_the_rule();
     for node in ["a1", "witness", "b1", "a2"] {
