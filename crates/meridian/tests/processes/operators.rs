@@ -974,4 +974,28 @@ mod known_issues {
         };
         assert!(!(3..=8).all(suspend), "one operator has stopped every payment");
     }
+
+    /// See journal/bugs/security-886-slow-links-double-the-allowance.md. A busy machine may put a node
+    /// out of touch for a moment, so there are several rounds.
+    #[test]
+    #[should_panic(expected = "one operator has revoked two others")]
+    fn one_operator_cannot_revoke_two_others_over_slow_links() {
+        let house = &House::under_the_rule();
+        house.lab(&["degrade witness:all --delay-ms 300", "degrade a:b --delay-ms 300"]);
+        for round in 0..10 {
+            let thief = &format!("thief{round}");
+            house.yes(&format!(
+                "certs issue --operator {thief} --operator a1x{round} --operator b1x{round}"
+            ));
+            let revoke = |node| {
+                let file = house.0.path().join(format!("operator/{node}x{round}.pem"));
+                let body = json!({ "revoke": [Certificate::load(&file).unwrap().serial] });
+                house.https(thief, node, "POST /v1/policy", body).0
+            };
+            let statuses = std::thread::scope(|scope| {
+                ["a1", "b1"].map(|it| scope.spawn(move || revoke(it))).map(|it| it.join().unwrap())
+            });
+            assert_ne!(statuses, [200; 2], "one operator has revoked two others");
+        }
+    }
 }
