@@ -975,6 +975,26 @@ mod known_issues {
         assert!(!(3..=8).all(suspend), "one operator has stopped every payment");
     }
 
+    /// See journal/bugs/security-887-a-far-witness-holds-up-a-revocation.md.
+    #[test]
+    #[should_panic(expected = "only a forced revocation succeeds")]
+    fn a_dead_node_can_be_revoked_through_a_far_witness_with_a_long_policy() {
+        let house = House::start();
+        let revoke = Vec::from_iter((1..=130).map(|it| format!("{it:032}")));
+        until(|| {
+            house.https("alice", "a1", "POST /v1/policy", json!({ "revoke": revoke })).0 == 200
+        });
+        house.serves();
+        house.lab(&["kill b"]);
+        house.serves();
+        house.lab(&["degrade witness:all --delay-ms 165"]);
+        let words = "--node b2 --stopped b1,b2,b3";
+        let (status, report) =
+            house.0.spawn(&format!("certs revoke {words} --cluster lab.json")).finish();
+        house.revokes_alone(&format!("{words} --force"));
+        assert_eq!(status, Some(0), "only a forced revocation succeeds: {report}");
+    }
+
     /// See journal/bugs/security-886-slow-links-double-the-allowance.md. A busy machine may put a node
     /// out of touch for a moment, so there are several rounds.
     #[test]
