@@ -946,6 +946,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-885](bugs/security-885-a-replacement-could-not-be-confirmed.md) | A second operator could not confirm a replacement | Fixed |
 | [security-886](bugs/security-886-slow-links-double-the-allowance.md) | On slow links, one operator can revoke two others | Open |
 | [security-887](bugs/security-887-a-far-witness-holds-up-a-revocation.md) | With a site down and a far witness, revoking a node needs `--force` | Open |
+| [security-888](bugs/security-888-old-nodes-obeyed-a-revoked-operator.md) | Amid an upgrade, a revocation succeeded although old nodes still obeyed the key | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |

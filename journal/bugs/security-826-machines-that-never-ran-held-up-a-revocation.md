@@ -1,6 +1,6 @@
 # security-826: Machines that never ran kept a revocation from succeeding
 
-**Status:** Fixed.
+**Status:** Fixed from rules 8 ([security-888](security-888-old-nodes-obeyed-a-revoked-operator.md)).
 
 **Found by:** The model that wrote [decision 720](../decisions/720-one-operator-revokes-only-a-spare-node.md), which left it.
 

@@ -9,6 +9,6 @@ It succeeded at 130 ms, or with a short policy.
 
 **Cause.** That of [security-886](security-886-slow-links-double-the-allowance.md). From 128 entries, an announcement takes one more round trip, and still has only 1.5 s.
 
-**Fix.** None was tried. The wait would have to grow together with the callers' timeouts.
+**Fix.** None was tried. A command gives a node 3 s. Under the two-person rule, a silent node uses up one whole wait, and a second announcement follows. So a longer wait could make that case time out.
 
 **Test.** `a_dead_node_can_be_revoked_through_a_far_witness_with_a_long_policy` is expected to fail. It also checks the way out, which is `--force`.

@@ -10,7 +10,7 @@ use crate::maintenance::{greet_as_release, status_at};
 
 const NEWEST: u8 = Rules::NEWEST.get();
 
-fn ledger_with_the_first_rules() -> TestDir {
+pub fn ledger_with_the_first_rules() -> TestDir {
     let dir = thaw("d1827beb/young.tar.xz");
     dir.succeed("lab up --dir .");
     dir
