@@ -493,12 +493,12 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-810](bugs/clients-810-the-commands-did-not-know-of-a-loss.md) | With a cluster file from an earlier release, the commands paid a lost decline unasked | Fixed |
 | [clients-811](bugs/clients-811-a-wrong-clock-excused-an-old-id.md) | If the restoring host's clock was behind, the commands paid a lost decline unasked | Fixed |
 | [clients-812](bugs/clients-812-holds-that-ended-unpaid.md) | After a restore, `transfer` placed an ended hold again, or called it paid | Fixed |
-| [clients-813](bugs/clients-813-a-revision-was-used-again.md) | After a restore, a repeated unblock lifted a newer block | Fixed |
+| [clients-813](bugs/clients-813-a-revision-was-used-again.md) | After a restore, a repeated unblock lifted a newer block | Partly fixed |
 | [clients-814](bugs/clients-814-two-commands-misread-a-lookup.md) | `batch --dry-run` called a paid row a conflict, and `lookup` called a funding's ID unknown | Fixed |
 | [clients-815](bugs/clients-815-the-steps-dropped-a-holds-replacement.md) | The steps after a loss left the replacement of a voided hold unpaid | Fixed |
 | [clients-850](bugs/clients-850-lookups-blocked-the-commands.md) | A member's own lookups kept its commands from paying | Fixed |
 | [clients-851](bugs/clients-851-a-stored-answer-hid-a-loss.md) | An answer that the commands had stored from older nodes hid a loss | Fixed |
-| [clients-852](bugs/clients-852-a-repeated-act-undid-a-newer-one.md) | After a restore, an operator's repeated command undid a newer restriction | Fixed in the commands |
+| [clients-852](bugs/clients-852-a-repeated-act-undid-a-newer-one.md) | After a restore, an operator's repeated command undid a newer restriction | Partly fixed |
 | [clients-853](bugs/clients-853-the-steps-missed-three-cases.md) | The steps after a loss missed conflicts, lost unblocks and old holds | Fixed |
 | [clients-854](bugs/clients-854-step-3-spared-a-declined-attempt.md) | Step 3 spared the declined later attempt of an open hold | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
@@ -761,6 +761,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-829](bugs/operations-829-an-interrupted-pack-spoilt-the-next-bundle.md) | After an interrupted `pack`, that node's next replacement or rotation failed | Fixed |
 | [operations-863](bugs/operations-863-a-restore-dropped-the-filters-memory.md) | A restore dropped `filter_memory_mib` | Fixed |
 | [operations-864](bugs/operations-864-wrong-advice-after-an-interrupted-command.md) | An interrupted `install` advised deleting its bundle | Fixed |
+| [operations-890](bugs/operations-890-a-partial-verification-ends-the-alert.md) | A verification that reads no object ends the alert for a damaged one | Open |
+| [operations-891](bugs/operations-891-a-repeated-recovery-starts-without-the-old-history.md) | A repeated recovery starts survivors that lack the old history | Open |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -947,6 +949,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-886](bugs/security-886-slow-links-double-the-allowance.md) | On slow links, one operator can revoke two others | Open |
 | [security-887](bugs/security-887-a-far-witness-holds-up-a-revocation.md) | With a site down and a far witness, revoking a node needs `--force` | Open |
 | [security-888](bugs/security-888-old-nodes-obeyed-a-revoked-operator.md) | Amid an upgrade, a revocation succeeded although old nodes still obeyed the key | Fixed |
+| [security-892](bugs/security-892-a-new-default-races-a-limit.md) | A new default rate limit can race one operator's limit | Open |
+| [security-893](bugs/security-893-one-operator-replaces-an-absent-machine.md) | One operator can replace a briefly absent machine for good | Open |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |

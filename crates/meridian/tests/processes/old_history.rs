@@ -105,3 +105,43 @@ fn old_records_give_the_same_answers_from_object_storage_whatever_happens_to_one
     assert!(NODES.iter().all(|node| !first_segment(&dir, node).exists()));
     assert_eq!(old_answers(&dir), answers);
 }
+
+mod known_issues {
+    use std::os::unix::fs::FileExt;
+    use std::time::{Duration, Instant};
+
+    use super::*;
+    use crate::harness::TIMEOUT;
+    use crate::monitoring::{await_failed, get};
+
+    #[test]
+    #[should_panic(expected = "the alert has ended")]
+    fn a_verification_that_reads_no_object_does_not_end_the_alert_for_a_damaged_one() {
+        let dir = TestDir::new();
+        let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json")).finish().0;
+        dir.succeed("lab up --dir . --sample 10 --partitions 1 --keep-local 1MB");
+        let has_left = || NODES.iter().all(|node| !first_segment(&dir, node).exists());
+        for _ in (0..30).take_while(|_| !has_left()) {
+            run("bench --rate 40000 --batch 200 --seconds 4 --accounts 1000");
+        }
+        until(has_left);
+        let name = format!("v1/{}/000/000000000/000000000000", dir.cluster().id);
+        for site in [Site::A, Site::B] {
+            let path = dir.lab().store_folder(site).join(&name);
+            until(|| path.exists());
+            let object = std::fs::File::options().write(true).open(path).unwrap();
+            object.write_all_at(b"damaged", 100_000).unwrap();
+        }
+        assert_eq!(run("verify --wait 60 --mb-per-s 500"), Some(1));
+        await_failed(&dir, "verify", 1);
+
+        run("verify --wait 60 --mb-per-s 500 --old-records none");
+        // The metric lags behind the verdict.
+        let started = Instant::now();
+        while started.elapsed() < TIMEOUT {
+            let ended = "meridian_duty_failed{duty=\"verify\"} 0\n";
+            assert!(!get(&dir, "b2", "/metrics").1.contains(ended), "the alert has ended");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+}

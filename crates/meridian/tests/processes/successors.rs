@@ -421,4 +421,42 @@ mod known_issues {
         let answer = https(&dir.cluster(), member(7), "a1", "POST /v1/transfers", &body).unwrap().1;
         assert!(answer["outcome"] != "settled", "the blocked account has paid");
     }
+
+    #[test]
+    #[should_panic(expected = "the old unblock has lifted the newer block")]
+    fn a_members_program_that_names_no_ledger_lifts_no_newer_block_after_a_restore() {
+        let dir = three_banks();
+        let post = |act: &str, body: Value| {
+            let request = format!("POST /v1/members/7/accounts/1/{act}");
+            https(&dir.cluster(), member(7), "a1", &request, &body).unwrap().0
+        };
+        let unblock = || post("unblock", json!({ "block_revision": 1 }));
+        repeat_a_lost_unblock(&dir, || post("block", json!({})), unblock);
+    }
+
+    #[test]
+    #[should_panic(expected = "the old unblock has lifted the newer block")]
+    fn an_operators_program_that_names_no_ledger_lifts_no_newer_block_after_a_restore() {
+        let dir = three_banks();
+        let post = |action: &str, id: uuid::Uuid| {
+            let body = json!({ "id": id, "action": action, "account": "1" });
+            https(&dir.cluster(), Caller::Operator, "a1", "POST /v1/changes", &body).unwrap().0
+        };
+        let id = uuid::Uuid::new_v4();
+        repeat_a_lost_unblock(&dir, || post("block", uuid::Uuid::new_v4()), || post("unblock", id));
+    }
+
+    /// `block` and `unblock` act on account 1, and return the HTTP status.
+    fn repeat_a_lost_unblock(dir: &TestDir, block: impl Fn() -> u16, unblock: impl Fn() -> u16) {
+        let pay = || {
+            let body =
+                json!({ "id": uuid::Uuid::new_v4(), "debit": "1", "credit": "2", "amount": "5" });
+            https(&dir.cluster(), member(7), "a1", "POST /v1/transfers", &body).unwrap().1
+        };
+        lose(dir, true, || assert_eq!([block(), unblock()], [200; 2]));
+        assert_eq!(block(), 200);
+        assert_eq!(pay()["outcome"], "declined");
+        unblock();
+        assert!(pay()["outcome"] != "settled", "the old unblock has lifted the newer block");
+    }
 }
