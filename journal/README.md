@@ -501,6 +501,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-852](bugs/clients-852-a-repeated-act-undid-a-newer-one.md) | After a restore, an operator's repeated command undid a newer restriction | Partly fixed |
 | [clients-853](bugs/clients-853-the-steps-missed-three-cases.md) | The steps after a loss missed conflicts, lost unblocks and old holds | Fixed |
 | [clients-854](bugs/clients-854-step-3-spared-a-declined-attempt.md) | Step 3 spared the declined later attempt of an open hold | Fixed |
+| [clients-881](bugs/clients-881-a-command-refused-the-repeat-that-it-advised.md) | After a loss, a command refused the repeat that it had advised | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |

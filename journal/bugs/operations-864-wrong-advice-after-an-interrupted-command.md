@@ -13,3 +13,5 @@
 The store's advice for a full disk was wrong in the same way: it told `migrate`, `restore` and `recover` to start the node again. It now names the command too.
 
 **Test.** `an_install_that_was_killed_while_it_moved_the_data_says_to_keep_the_bundle`.
+
+A tester then showed that an install which ends with a disk error still got the old advice. Any directory without an identity now gets the new one, and the test has that case too.

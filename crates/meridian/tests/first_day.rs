@@ -234,6 +234,9 @@ fn an_install_that_was_killed_while_it_moved_the_data_says_to_keep_the_bundle() 
     fs::create_dir(data.join("unpacking")).unwrap();
     fs::rename(data.join("identity"), data.join("unpacking/identity")).unwrap();
     admin.refuses("install copy.tar --root a1", "Keep the bundle");
+    // An install that ends with an error removes this folder.
+    fs::remove_dir_all(data.join("unpacking")).unwrap();
+    admin.refuses("install copy.tar --root a1", "Keep the bundle");
     fs::rename(data, admin.path("away")).unwrap();
     assert_eq!(admin.run("install copy.tar --root a1").0, 0);
 }

@@ -176,11 +176,10 @@ fn check_is_empty(data: &Path) -> Result<()> {
     let names =
         fs::read_dir(data)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
     let is_empty = names.iter().all(|name| name == "lost+found" || name == UNPACKING);
-    let has = |name| names.iter().any(|it| it == name);
     ensure!(
-        is_empty || has(IDENTITY) || !has(UNPACKING),
-        "an interrupted install has left part of its data in {}. Keep the bundle, move that \
-         directory's contents away, and install again",
+        is_empty || names.iter().any(|it| it == IDENTITY),
+        "{} is not empty, and installing never replaces data. An interrupted install may have left \
+         it so. Keep the bundle, move that directory's contents away, and install again",
         data.display()
     );
     ensure!(

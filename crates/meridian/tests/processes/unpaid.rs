@@ -610,6 +610,11 @@ fn an_operators_repeated_command_does_not_undo_a_newer_restriction_after_a_resto
         let meant = format!("{lift} --ledger {}", dir.cluster().id);
         dir.succeed(&meant);
     }
+
+    let unblock = at_the_lab("accounts unblock 12");
+    let remarks = String::from_utf8(dir.command(&unblock).output().unwrap().stderr).unwrap();
+    let (_, advice) = remarks.lines().find_map(|it| it.split_once("repeat it with ")).unwrap();
+    assert_eq!(dir.succeed(&format!("{unblock} {advice}"))["replayed"], true);
 }
 
 #[test]
