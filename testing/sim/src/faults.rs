@@ -310,7 +310,7 @@ impl World<'_> {
     /// Repairs every link, and delivers the packets that are held.
     pub fn repair_links(&mut self) {
         say!(self, Events, "REPAIR every link");
-        (self.network.hold, self.network.probing_freely) = Default::default();
+        self.network.hold = None;
         self.network.release(self.now, |_| true);
         self.change_links(ALL, ALL, |link| *link = Link::default());
     }

@@ -127,9 +127,6 @@ pub struct Network {
     last_straggler: Time,
     pub hold: Option<Filter>,
     held: Vec<Envelope>,
-    /// These data nodes' probes of the other clocks, and the answers, are neither cut nor held back. A leader
-    /// logs no transfer without one, so a script needs this to have it log while it hears nothing else.
-    pub probing_freely: Nodes,
 }
 
 impl Network {
@@ -148,16 +145,13 @@ impl Network {
             last_straggler: Time::ZERO,
             hold: None,
             held: Vec::new(),
-            probing_freely: Nodes::default(),
         }
     }
 
     pub fn send(&mut self, now: Time, envelope: Envelope, rng: &mut SimRng) {
         let Envelope { from, to, .. } = envelope;
         let (link, delay) = (self.link(from, to), self.delay(from, to));
-        if self.is_free_probe(&envelope) {
-            return self.launch(now + delay, envelope);
-        } else if link.cut {
+        if link.cut {
             return;
         }
         // A faulty link may also treat each part differently, which sets the groups apart.
@@ -195,12 +189,6 @@ impl Network {
         }
     }
 
-    fn is_free_probe(&self, envelope: &Envelope) -> bool {
-        let Message::Clock(report) = &envelope.message else { return false };
-        let prober = if report.echo.is_none() { envelope.from } else { envelope.to };
-        self.probing_freely.has(prober) && envelope.goes(nodes::DATA, nodes::DATA)
-    }
-
     pub fn bytes_across(&self) -> u64 {
         self.bytes_across
     }
@@ -213,7 +201,7 @@ impl Network {
     pub fn arrive(&mut self) -> Option<Envelope> {
         let Reverse((.., place)) = self.arrivals.pop()?;
         Some(self.in_flight.remove(place))
-            .filter(|it| !self.link(it.from, it.to).cut || self.is_free_probe(it))
+            .filter(|envelope| !self.link(envelope.from, envelope.to).cut)
     }
 
     /// Tells `dialler` that `peer` has refused a connection. That takes three crossings of their

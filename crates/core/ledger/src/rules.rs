@@ -46,9 +46,6 @@ impl Rules {
     /// two-person rule.
     pub const OVERSIGHT: Self = Self::V4;
 
-    /// The rules under which every node answers a leader's probe of its clock.
-    pub const CLOCK_PROBES: Self = Self::V8;
-
     pub const fn get(self) -> u8 {
         self.0
     }

@@ -51,7 +51,6 @@ fn reverted_leader_logs_a_transfer_before_it_hears_from_anyone(world: &mut World
 fn reverted_leader_gets_the_acknowledgements_of_forgotten_entries(world: &mut World) {
     let snapshot = quiesce_and_take_snapshot(world, A1);
     world.hold(|packet| packet.goes(ALL, A1));
-    world.network.probing_freely = A1;
     let before = world.p0_replica(A2).last;
     world.pay(A1);
     world.reach("a2 has the entry", |world| world.p0_replica(A2).last > before);
@@ -232,7 +231,6 @@ fn learner_on_the_wrong_branch_asks_the_rebooted_leader_for_its_vote(world: &mut
 fn power_fails_before_anyone_has_noticed_a_fork(world: &mut World) {
     let snapshot = quiesce_and_take_snapshot(world, A1);
     world.hold(|packet| packet.goes(ALL, A1));
-    world.network.probing_freely = A1;
     world.pay(A1);
     world.wait(20..=30);
     world.cut(A1, ALL);

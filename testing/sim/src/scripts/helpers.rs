@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledger::{Command, PartitionId};
+use ledger::PartitionId;
 use node::{CallId, Message, Stream};
 use replication::Site;
 use replication::simulation::{Grant, PacketKind, ReplicaProbe, Rule};
@@ -14,7 +14,6 @@ use service::{Call, Caller, Reply};
 use crate::clock::ms;
 use crate::disk::Contents;
 use crate::failure::{check, fail};
-use crate::invariants::group;
 use crate::network::Envelope;
 use crate::nodes::{A1, A2, A3, DATA, Nodes, W};
 use crate::trace::say;
@@ -146,18 +145,6 @@ impl World<'_> {
 
     pub(super) fn disk(&self, node: Nodes) -> &Contents {
         &self.machine(node.id()).disk.contents
-    }
-
-    /// The index of the entry that has this transfer, in the node's stored log of partition 0.
-    pub(super) fn logged_at(&self, node: Nodes, transfer: ledger::Transfer) -> Option<u64> {
-        let disk = self.disk(node);
-        let is_it = |it: &Command| matches!(it, Command::Transfer(it) if it.transfer == transfer);
-        (1..=disk.last_index(group(P0))).rev().find(|&index| {
-            let entry = disk.entry(group(P0), index).filter(|it| !it.data.is_empty());
-            entry.is_some_and(|it| {
-                node::entry::decode(&it.data, it.term, &[]).commands.iter().any(is_it)
-            })
-        })
     }
 
     pub(super) fn grant(&self, node: Nodes) -> Grant {

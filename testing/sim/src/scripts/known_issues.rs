@@ -45,7 +45,7 @@ known_issues![
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
-    reverted_leader_beside_a_slow_clock_gives_no_early_time: ProductionRoles => "before its transfer was sent",
+    leader_that_is_reverted_with_its_wall_clock_gives_no_early_time: ProductionRoles => "before its transfer was sent",
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
     lone_site_that_is_cut_from_the_witness_loses_its_leader => "partitions settle transfers and",
     cut_leaves_a_learner_of_the_witnesss_side_on_the_other: ProductionRoles => "partitions settle transfers",
@@ -60,7 +60,6 @@ known_issues![
     link_that_flaps_briefly_costs_one_pause => "flaps have each held a transfer up",
     leader_that_stalls_twice_a_second_hands_over_within_500_ms => "a1 still leads",
     site_that_stays_behind_while_leaders_change_keeps_few_fallbacks: ProductionRoles => "keeps [FallbackId",
-    leader_and_its_neighbour_that_lose_the_same_time_give_no_early_one: ProductionRoles => "before its transfer was sent",
 ];
 
 /// Until the second stall, the first looks like a hiccup, which must cause no election.
@@ -104,24 +103,12 @@ fn node_whose_wrong_balance_fits_its_check_value_does_not_report_it(world: &mut 
     expect_no_wrong_balance(world, |world, account| world.corrupt_balance(B3.id(), account));
 }
 
-/// a2's clock is behind a1's even after the revert, so its answer to a probe counts as in step.
-fn reverted_leader_beside_a_slow_clock_gives_no_early_time(world: &mut World) {
-    let [snapshot] = take_snapshots_after(world, [A1], |world| {
-        world.kill(A2);
+/// Nothing on a1 shows that time has passed, until its peers' next reports arrive.
+fn leader_that_is_reverted_with_its_wall_clock_gives_no_early_time(world: &mut World) {
+    super::wide_quorums::pay_at_a_reverted_leader(world, 750..=750, |world| {
         let now = world.now;
-        world.machine_mut(A2.id()).wall_clock.set(now, -30_000, 100);
-        world.start(A2);
-        world.run(ms(3_000));
-        world.quiesce();
+        world.machine_mut(A1.id()).wall_clock.set(now, -750, 100);
     });
-    world.cut(ALL, ALL);
-    world.run(ms(750));
-    revert(world, snapshot);
-    let now = world.now;
-    world.machine_mut(A1.id()).wall_clock.set(now, -750, 100);
-    world.repair_links();
-    world.pay_until_settled(A1);
-    super::wide_quorums::let_the_sides_meet(world);
 }
 
 /// To a2, b1 and the three others, this is the same as if a1 and b2 had died, in which case they must serve.
@@ -247,17 +234,4 @@ fn site_dies_just_after_a_learner_of_the_other_has_got_a_vote(world: &mut World)
     super::second_site::witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters(
         world,
     );
-}
-
-/// a2's answer to a1's probe is in step with a1's wrong time. The five other machines have the right one.
-fn leader_and_its_neighbour_that_lose_the_same_time_give_no_early_one(world: &mut World) {
-    let snapshots = take_snapshots_after(world, [A1, A2], |it| it.quiesce());
-    world.cut(ALL, ALL);
-    world.run(ms(750));
-    snapshots.into_iter().for_each(|snapshot| revert(world, snapshot));
-    let now = world.now;
-    (A1 | A2).iter().for_each(|node| world.machine_mut(node).wall_clock.set(now, -750, 100));
-    world.repair_links();
-    world.pay_until_settled(A1);
-    super::wide_quorums::let_the_sides_meet(world);
 }

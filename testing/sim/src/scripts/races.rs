@@ -62,18 +62,13 @@ fn learner_holds_the_only_full_log(world: &mut World) {
     world.cut(A3, ALL);
     world.expect_voters(A1 | A2 | W);
     world.wait(50..=100);
-    world.network.probing_freely = A1;
     world.cut(A2, ALL);
-    // Once a1 has noticed the cut, it would keep the transfer until a3 is back.
-    let (_, transfer) = world.pay_as_the_owner(A1);
     world.wait(250..=300);
-    world.reach("a1 has logged the transfer, and cannot commit it", |world| {
-        world.logged_at(A1, transfer) > Some(world.p0_replica(A1).committed)
-    });
+    let before = world.p0_replica(A1).committed;
+    world.pay(A1);
     world.reconnect(ALL - A2, ALL - A2);
-    world.reach("a1 commits the transfer with a3, which does not vote", |world| {
-        world.logged_at(A3, transfer).is_some_and(|it| it <= world.p0_replica(A1).committed)
-            && !voters(&world.p0_replica(A3)).has(A3.id())
+    world.reach("a1 commits with a3, which does not vote", |world| {
+        world.p0_replica(A1).committed > before && !voters(&world.p0_replica(A3)).has(A3.id())
     });
     world.swap_disk(A1.id(), BadDisk::Empty);
     world.start(A1);

@@ -15,7 +15,6 @@
 //! entry's time. A gateway's doubt only spares the caller the wait.
 
 mod estimate;
-mod probes;
 mod steady;
 mod unchecked;
 mod witness;
@@ -28,7 +27,6 @@ use service::NodeStatus;
 
 pub(crate) use self::estimate::Doubt;
 use self::estimate::{Cause, Estimate, Heard, TOLERANCE_MS};
-pub(crate) use self::probes::Probes;
 use self::steady::{STEP_MAX_MS, SteadyClock};
 pub(crate) use self::unchecked::{Batch, UncheckedSteps};
 use self::witness::{Agreement, CarriedTime};
@@ -532,10 +530,6 @@ impl Clocks {
             true => self.lacking_peers.insert(from),
             false => self.lacking_peers.remove(&from),
         };
-        self.take_reading(from, report, now);
-    }
-
-    fn take_reading(&mut self, from: NodeId, report: ClockReport, now: Time) {
         let reading = Reading::of(report, now);
         match round_trip(report.echo, self.incarnation, now) {
             Some(time) if time <= ROUND_TRIP_MAX => {
@@ -555,10 +549,6 @@ impl Clocks {
         self.witness.take_if(|(reading, _)| now >= reading.heard_at + READING_EXPIRES_AFTER);
         self.readings.retain(|_, reading| now < reading.heard_at + READING_EXPIRES_AFTER);
         self.slow_readings.retain(|_, (reading, _)| now < reading.heard_at + READING_EXPIRES_AFTER);
-    }
-
-    fn prompt_peers(&self) -> NodeSet {
-        self.readings.keys().copied().collect()
     }
 
     /// Whether there are enough clocks to choose a time.

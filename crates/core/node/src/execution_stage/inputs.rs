@@ -195,7 +195,7 @@ impl ExecutionStage {
                     outbox.send(from, Message::Clock(answer))
                 }
             }
-            Message::Clock(it) => self.probes.receive(from, it, &mut self.clocks, outbox.now),
+            Message::Clock(_) => {}
             Message::Response(_, Response::Rules(rules), _)
                 if outbox.me == replicator.topology().witness() =>
             {

@@ -16,7 +16,7 @@ use service::Status;
 
 pub use self::poll::Scope;
 use self::utilisation::Utilisation;
-use crate::clocks::{Clocks, Probes, UncheckedSteps};
+use crate::clocks::{Clocks, UncheckedSteps};
 use crate::disk::Checkpoint;
 use crate::early_rules::EarlyRules;
 use crate::exchange::Exchange;
@@ -38,7 +38,6 @@ pub struct ExecutionStage {
     exchange: Exchange,
     clocks: Clocks,
     unchecked_steps: UncheckedSteps,
-    probes: Probes,
     early_rules: EarlyRules,
     /// The latest epoch that the other leaders have been told of, by this node or by one of them.
     announced: Epoch,
@@ -87,7 +86,6 @@ impl ExecutionStage {
             exchange: Exchange::default(),
             clocks: Clocks::new(incarnation),
             unchecked_steps: UncheckedSteps::default(),
-            probes: Probes::default(),
             early_rules: EarlyRules::default(),
             announced: Epoch::default(),
             leaving: Vec::new(),

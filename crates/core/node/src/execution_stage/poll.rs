@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use ledger::{Rules, Timestamp};
+use ledger::Timestamp;
 use replication::{Location, NodeSet};
 use smallvec::SmallVec;
 
@@ -77,7 +77,6 @@ impl ExecutionStage {
         self.outbox.send_batches();
         self.deliver_local();
         self.check_steps();
-        self.probe_clocks();
         self.propose()?;
         for replica in self.replicas.values() {
             self.replicator.want_applied(group(replica.id), replica.awaits_applied());
@@ -93,7 +92,7 @@ impl ExecutionStage {
         } else if self.unfinished || !self.outbox.local.is_empty() {
             return self.outbox.now;
         }
-        self.epoch_due().into_iter().chain(self.probe_due()).fold(self.next_tick, Time::min)
+        self.epoch_due().into_iter().fold(self.next_tick, Time::min)
     }
 
     fn read_clocks(&mut self) {
@@ -113,31 +112,6 @@ impl ExecutionStage {
         if let Some(question) = self.unchecked_steps.question(&self.clocks, self.outbox.now) {
             self.outbox.send(self.replicator.topology().witness(), Message::Clock(question));
         }
-    }
-
-    /// Answers the peers' probes, releases the commands whose time has been checked, and probes for the rest.
-    fn probe_clocks(&mut self) {
-        let peers_answer = self.peers_answer_probes();
-        let Self { probes, clocks, replicas, outbox, .. } = self;
-        let (now, wall_clock) = (outbox.now, outbox.wall_clock);
-        for (peer, answer) in probes.answers(clocks, wall_clock, now) {
-            outbox.send(peer, Message::Clock(answer));
-        }
-        let checked_until = if peers_answer { probes.check(clocks, now) } else { Time::MAX };
-        replicas.values_mut().for_each(|it| it.release_backlog(checked_until));
-        if self.probe_due().is_some_and(|it| it <= now) {
-            let (probe, peers) = self.probes.send(&self.clocks, wall_clock, now);
-            peers.iter().for_each(|peer| self.outbox.send(peer, Message::Clock(probe)));
-        }
-    }
-
-    fn probe_due(&self) -> Option<Time> {
-        let arrived = self.replicas.values().filter_map(Replica::last_arrival_that_needs_a_time);
-        self.probes.due(arrived.max()?, &self.clocks).filter(|_| self.peers_answer_probes())
-    }
-
-    fn peers_answer_probes(&self) -> bool {
-        self.replicas.values().any(|it| it.ledger().rules() >= Rules::CLOCK_PROBES)
     }
 
     fn check_memory(&self) -> Result<(), Halt> {
