@@ -204,7 +204,7 @@ These ten decisions explain the system, and are best read in this order.
 - [614 The failure timeout follows the stalls that most nodes share](decisions/614-the-failure-timeout-follows-shared-stalls.md)
 - [680 Two archives that lack a replica's records prove a loss](decisions/680-two-archives-prove-a-loss.md)
 - [700 The witness's monotonic clock shows who has moved](decisions/700-the-witnesss-monotonic-clock.md)
-- [790 A leader probes a peer's clock before it logs a call](decisions/790-a-leader-probes-a-peers-clock.md)
+- [790 A leader probes a peer's clock before it logs a call](decisions/790-a-leader-probes-a-peers-clock.md) (undone)
 - [720 One operator revokes only a node that the ledger can spare](decisions/720-one-operator-revokes-only-a-spare-node.md)
 - [721 The policy carries recent acts](decisions/721-the-policy-carries-recent-acts.md)
 - [740 After a loss, an unknown ID needs the user's word](decisions/740-after-a-loss-an-unknown-id-needs-the-users-word.md)

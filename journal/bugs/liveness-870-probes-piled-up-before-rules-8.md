@@ -1,6 +1,6 @@
 # liveness-870: Before rules 8, a leader's probes piled up
 
-**Status:** Fixed. No release had it.
+**Status:** Fixed. No release had it, and the probes and this test have since been taken out.
 
 **Found by:** A model that tested [the clock probes](../decisions/790-a-leader-probes-a-peers-clock.md) on real processes.
 

@@ -1,6 +1,6 @@
 # replication-531: Two reverted machines can lose a transfer, and a reverted leader gives early times
 
-**Status:** One machine's early time is fixed, from rules 8 if its wall clock goes back too. The rest is open. Both take a revert with memory that loses under a second, on a hypervisor without a generation counter.
+**Status:** The early time is fixed if the wall clock goes on. The rest is open. Both take a revert with memory that loses under a second, on a hypervisor without a generation counter.
 
 **Found by:** The model that built [wide quorums](../decisions/530-wide-quorums.md), in the simulator.
 
@@ -42,16 +42,16 @@ Nothing on the machine then shows that time has passed, and it stamps entries by
 | The same, and a process begins again after losing 100 ms (`AGAIN=1` too) | 0 | A follower cannot tell a revert from a queue. Three scripts with a slow link or machine then fail in each of three seeds, and in a fourth a slow site did not vote again |
 | [The leader logs a command only after a round trip](../experiments/early-time/leader-probes.patch) that shows a peer's clock in step, and waits 200 ms if one is not | 0 | A jump of one peer's clocks paused the ledger |
 
-[Decision 790](../decisions/790-a-leader-probes-a-peers-clock.md) finishes the last one, and has its cost. A peer that has lost the same time still vouches for the leader, until the other site's reports arrive.
-`leader_and_its_neighbour_that_lose_the_same_time_give_no_early_one` is expected to fail for that reason, and does in 18 of 18 seeds.
+[Decision 790](../decisions/790-a-leader-probes-a-peers-clock.md) finished the last one, which then failed two scripts about bad links and was undone. With it, a peer that had lost the same time still vouched for the leader, until the other site's reports arrive.
+`leader_and_its_neighbour_that_lose_the_same_time_give_no_early_one` showed that in 18 of 18 seeds, and is in the patch.
 
-A neighbour whose clock is simply behind vouches for it too, as a model found on real processes. With a2 30 s behind, 4 of 4 transfers got times about 550 ms early, and 1 of 4 late payments settled.
-`reverted_leader_beside_a_slow_clock_gives_no_early_time` is expected to fail. We have tried no fix. One could compare each answer with that peer's own last reading.
+A neighbour whose clock is simply behind vouched for it too, as a model found on real processes. With a2 30 s behind, 4 of 4 transfers got times about 550 ms early, and 1 of 4 late payments settled.
+`reverted_leader_beside_a_slow_clock_gives_no_early_time` is in the patch too. One could compare each answer with that peer's own last reading.
 
 ## Tests
 `reverted_leader_gives_no_early_settlement_time` and `leader_that_is_reverted_by_any_short_time_gives_no_early_one` each fail in 3 seeds of 6 without the fix.
 The scripts that revert a machine across a cut no longer excuse early times, and `reverted_machine_is_in_two_majorities_of_the_only_site` then fails in 5. No real virtual machine was reverted.
 
-`leader_that_is_reverted_with_its_wall_clock_gives_no_early_time` passes 30 of 30 seeds with the probes.
+`leader_that_is_reverted_with_its_wall_clock_gives_no_early_time` passed 30 of 30 seeds with the probes, and is expected to fail without them.
 
 `two_reverted_machines_are_all_that_two_quorums_share` and `timers_that_all_stand_still_together_give_no_early_time` are expected to fail.

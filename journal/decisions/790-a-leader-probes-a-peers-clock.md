@@ -1,6 +1,6 @@
 # 790 A leader probes a peer's clock before it logs a call
 
-**Status:** Current, from rules 8.
+**Status:** Undone before any release. [The patch](../experiments/early-time/neighbour-probes.patch) has the code and its scripts, and would now need rules 9.
 
 ## The problem
 A leader that was reverted or suspended with both its clocks has no sign of that ([replication-531](../bugs/replication-531-what-a-copy-can-still-do.md)).
@@ -39,3 +39,12 @@ Plain transfers had a p50 of 7.0 ms and a p99 of 9.5, against 5.5 and 7.1 on `45
 A loss of under 50 ms passes. So does any loss that the answering peer shares, as when a whole site is suspended. Asking the other site would close that, at the price of a round trip between the sites for every call.
 
 A neighbour whose clock is behind by as much as the leader has lost also counts as in step: see [replication-531](../bugs/replication-531-what-a-copy-can-still-do.md).
+
+## Why it is undone
+It broke promises about ordinary faults, to close a rare one only in part.
+
+- `lossy_link_gets_a_site_evicted` had a gap of 224 ms with seed 1, against 200. `thin_link_gets_a_site_evicted` was slow for 1.7 s with seed 4, against 1.5.
+  We did not trace either, so the probes may only have shifted the timing. About half of the scripts had yet to run with all their seeds.
+- A neighbour whose clock is behind vouched for the leader, and a late payment settled on real processes.
+
+It also raised p50 at full size from about 5.5 ms at `45a28ac3` to 7.0, of which earlier fixes may account for a part. That alone would not have been a reason.
