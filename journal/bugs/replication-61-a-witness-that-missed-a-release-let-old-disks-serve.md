@@ -64,3 +64,6 @@ In each, what site A and the witness have and hear is the same as in a harmless 
 
 The first and the last could be made to wait for an operator, but one who has the same evidence could only confirm them. `lone_site_goes_back_beside_a_witness_that_has_missed_everything` is the first, and is expected to fail.
 The test of [replication-2](replication-2-a-quorum-of-empty-disks.md#why-old-disks-can-pass) stands for the others, in which every disk that had the transfer has gone back.
+
+## An unconfirmed lead
+A draft of `site_goes_back_to_before_the_witness_froze` lost commits in 12 of 12 runs. Site B died, the witness then froze and was cut off, and all of site A's disks went back. We take that for fault A, but have not traced it.
