@@ -573,6 +573,7 @@ fn site_falls_behind_again_while_a_stopped_machine_is_being_removed(world: &mut 
     });
     hold_first_partition(world);
     world.wait(2000..=2100);
+    await_later_checkpoints_on(world, site_b(world) - stopped);
     world.kill(A);
     world.start(stopped & world.setup.nodes);
     world.wait_about_a_second();
@@ -710,12 +711,18 @@ pub fn catch_up_in_part(world: &mut World) {
 }
 
 fn await_later_checkpoints(world: &mut World) {
+    await_later_checkpoints_on(world, B);
+}
+
+/// No fixed time is enough: a checkpoint of the first partition, which cannot finish, holds up the others for a while.
+fn await_later_checkpoints_on(world: &mut World, machines: Nodes) {
     let behind = site_b(world).iter().map(|it| world.inspect_directory(it));
     let last = behind.map(|it| it.epochs[&group(P0)].last).max().expect("site B has machines");
     world.reach("every checkpoint of the second partition at site B is later", |world| {
         let checkpoint = |node| world.machine(node).disk.contents.checkpoint_index(group(P1));
         let closing = world.invariants.reference(P1).index_closing(last.next());
-        (world.replicas_of(P1) & B).iter().all(|it| closing.is_some_and(|at| checkpoint(it) >= at))
+        let is_later = |node| closing.is_some_and(|at| checkpoint(node) >= at);
+        (world.replicas_of(P1) & machines).iter().all(is_later)
     });
 }
 
