@@ -790,6 +790,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-840](bugs/promises-840-the-simulator-took-the-last-whole-copy.md) | The simulator took a recovery's last whole copy away | Fixed |
 | [promises-841](bugs/promises-841-the-last-four-weakened-tests.md) | Four tests were still weaker than before a failing run | Fixed |
 | [promises-880](bugs/promises-880-a-script-did-not-wait-for-the-dedup-window.md) | A script did not wait until its transfer had left the dedup window | Fixed |
+| [promises-945](bugs/promises-945-a-script-did-not-wait-for-a-checkpoint.md) | A script did not wait for the checkpoints that it needs | Fixed |
+| [promises-946](bugs/promises-946-the-plants-failed-behind-a-link.md) | The planted bugs could not run if `target` was a symbolic link | Fixed |
 | [promises-780](bugs/promises-780-a-slow-bench-passed.md) | `meridian bench` passed however slow its transfers were | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |

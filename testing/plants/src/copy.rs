@@ -15,7 +15,7 @@ const COPY: &str = "target/plants";
 
 /// Whether the running program was built from the copy.
 pub fn is_this_program() -> bool {
-    source_root().ends_with(COPY)
+    option_env!("MERIDIAN_PLANTED_COPY").is_some()
 }
 
 /// Returns whether the suite passed.
@@ -38,6 +38,7 @@ pub fn run(lists: &Lists) -> anyhow::Result<bool> {
 pub fn cargo(copy: &Path) -> Command {
     let mut cargo = Command::new(env::var_os("CARGO").unwrap_or("cargo".into()));
     cargo.current_dir(copy).env("CARGO_TARGET_DIR", copy.join("target"));
+    cargo.env("MERIDIAN_PLANTED_COPY", "1");
     cargo
 }
 
