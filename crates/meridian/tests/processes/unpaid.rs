@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::backups::three_banks;
 use crate::frozen::thaw;
@@ -618,6 +618,41 @@ fn an_operators_repeated_command_does_not_undo_a_newer_restriction_after_a_resto
 }
 
 #[test]
+fn the_advice_after_an_unanswered_repeat_does_not_vouch_for_the_restored_ledger() {
+    let dir = lab_where_account_12_has(900);
+    let block = "accounts block 12 --cluster lab.json --timeout 60";
+    let (unblock, id) = ("accounts unblock 12 --cluster lab.json", uuid::Uuid::new_v4());
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed(block);
+    dir.succeed(&format!("{unblock} --timeout 60 --id {id}"));
+    dir.succeed("lab restore --from backups --dir .");
+    dir.succeed(block);
+
+    dir.succeed("lab kill all --dir .");
+    let report = dir.spawn(&format!("{unblock} --timeout 1 --id {id}")).finish().1;
+    dir.succeed("lab up --dir .");
+    dir.refuse(&format!("{unblock} --timeout 60 {}", advice_in(&report)), "undo a newer");
+}
+
+#[test]
+fn the_repeat_that_is_advised_after_a_recovery_without_loss_is_accepted() {
+    let dir = lab_where_account_12_has(900);
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed("lab restore --from backups --dir .");
+    fs::copy(dir.path().join("lab.json"), dir.path().join("stale.json")).unwrap();
+    recover_without_loss(&dir);
+    let unblock = "accounts unblock 12 --timeout 60";
+    let report = dir.spawn(&format!("{unblock} --cluster stale.json")).finish().1;
+    assert_eq!(report["reason"], "ledger_changed", "{report}");
+    dir.succeed(&format!("{unblock} --cluster lab.json {}", advice_in(&report)));
+}
+
+/// The options with which the report says to repeat its command.
+fn advice_in(report: &Value) -> &str {
+    report["message"].as_str().unwrap().rsplit_once("the command with ").unwrap().1
+}
+
+#[test]
 fn another_members_dry_run_does_not_call_a_paid_row_unpaid() {
     let dir = three_banks();
     let rows = format!("id,debit,credit,amount\n{},1,2,5\n", uuid::Uuid::new_v4());
@@ -666,4 +701,35 @@ fn a_funding_whose_lost_refusal_was_reported_elsewhere_is_not_made() {
     fs::remove_file(dir.path().join("unpaid-transfers.txt")).unwrap();
     fs::remove_dir_all(dir.path().join("state")).unwrap();
     assert_ne!(dir.spawn(REFUSED_FUNDING).finish().0, Some(0), "the refused funding was made");
+}
+
+mod known_issues {
+    use std::io::{BufRead, BufReader};
+    use std::process::Command;
+
+    use rustix::pty::{self, OpenptFlags};
+
+    use super::*;
+
+    /// No ledger has seen that ID, but the repeat cannot know that the command made it.
+    #[test]
+    #[should_panic(expected = "it could pay twice")]
+    fn after_a_loss_an_unanswered_transfer_can_be_repeated_with_the_id_that_it_made() {
+        let dir = lab_where_account_12_has(900);
+        dir.succeed("backup take --to backups --cluster lab.json");
+        lab(&dir, &["restore --from backups", "kill all"]);
+        let pay = "transfer --debit 12 --credit 34 --amount 5 --cluster lab.json";
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let screen = pty::openpt(flags).unwrap();
+        pty::unlockpt(&screen).unwrap();
+        let terminal = || pty::ioctl_tiocgptpeer(&screen, flags).unwrap();
+        let mut typed = Command::new(env!("CARGO_BIN_EXE_meridian"));
+        typed.args(pay.split(' ')).args(["--timeout", "1"]).current_dir(dir.path());
+        typed.env("XDG_STATE_HOME", dir.path().join("state"));
+        typed.stdin(terminal()).stdout(terminal()).stderr(terminal()).status().unwrap();
+        let remark = BufReader::new(fs::File::from(screen)).lines().next().unwrap().unwrap();
+        let (_, advice) = remark.split_once("repeat it with ").unwrap();
+        lab(&dir, &["up"]);
+        dir.succeed(&format!("{pay} --timeout 60 {advice}"));
+    }
 }

@@ -95,7 +95,9 @@ pub fn run(args: Args) -> Result<Report> {
     }
     block_on(run_parts(&args, file, &progress))?.or_else(|error| match error.downcast()? {
         change if args.dry_run => Ok(Report::ledger_changed(change)),
-        change => Ok(Report::ledger_changed_during(change, None)),
+        change => {
+            Ok(Report::ledger_changed_during(change, None, "with the same transfers and IDs"))
+        }
     })
 }
 
