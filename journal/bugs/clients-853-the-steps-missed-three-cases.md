@@ -10,6 +10,7 @@
 | A resent payment was declined for good: 0 | Its payee's unblock was lost, and step 2 named only blocks | The payee repeats it before the payers resend |
 | A resent post settled beside its hold's replacement: 1,000 | The post's decline was lost, but the hold was too old to be affected for its payer | A hold is affected if its end is |
 
-**Test.** None in the repository, since no code changed. On a lab, the new steps left the payee with 500 in each case, and in that of [clients-815](clients-815-the-steps-dropped-a-holds-replacement.md).
+**Tests.** `a_late_copy_of_a_transfer_that_got_conflict_does_not_settle_beside_its_replacement`, `a_lost_unblock_does_not_decline_a_resent_payment` and `a_resent_post_whose_decline_was_lost_does_not_settle_beside_the_holds_replacement`.
+Each takes the steps on real processes, and checks that the manual has the words that call for them.
 
 **Cost.** Payers wait for the operator's word before they resend.

@@ -10,6 +10,6 @@
 
 **Fix.** Only the one that is still wanted waits for the hold's end.
 
-**Test.** None in the repository, since no code changed. On a lab, the late copy got `conflict` after the new steps.
+**Test.** `a_hold_whose_void_was_lost_spares_only_the_later_attempt_that_is_still_wanted`.
 
 **Cost.** None.

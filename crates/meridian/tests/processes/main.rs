@@ -21,6 +21,7 @@ mod holds;
 mod hosts;
 mod impostor;
 mod kills;
+mod ledger_change;
 mod losses;
 mod machines;
 mod maintenance;
