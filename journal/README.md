@@ -503,6 +503,11 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-853](bugs/clients-853-the-steps-missed-three-cases.md) | The steps after a loss missed conflicts, lost unblocks and old holds | Fixed |
 | [clients-854](bugs/clients-854-step-3-spared-a-declined-attempt.md) | Step 3 spared the declined later attempt of an open hold | Fixed |
 | [clients-881](bugs/clients-881-a-command-refused-the-repeat-that-it-advised.md) | After a loss, a command refused the repeat that it had advised | Fixed |
+| [clients-921](bugs/clients-921-the-advice-vouched-for-the-new-ledger.md) | A command's advice let an old unblock lift a newer block | Fixed |
+| [clients-922](bugs/clients-922-resent-returns-take-each-others-keys.md) | After a loss, resent returns took each other's keys | Fixed |
+| [clients-923](bugs/clients-923-step-3-dropped-a-rightful-second-payment.md) | Step 3 used up the payment that followed a return or a partial post | Fixed |
+| [clients-924](bugs/clients-924-more-advised-repeats-were-refused.md) | After a loss, three more commands refused the repeat that they had advised | Partly fixed |
+| [clients-925](bugs/clients-925-a-return-of-a-lost-post-was-not-used-up.md) | Step 3 did not use up a return whose post was lost | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -849,6 +854,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-534](bugs/replication-534-needless-waits-of-wide-quorums.md) | Wide quorums brought six needless waits | Fixed |
 | [replication-634](bugs/replication-634-an-excuse-ends-too-soon.md) | A short absence of the witness keeps a site without its learner from taking over | Fixed |
 | [replication-660](bugs/replication-660-a-restarted-witness-waited-for-a-dead-voter.md) | With one machine left in a site, a restart of the witness stopped the ledger | Fixed |
+| [replication-920](bugs/replication-920-three-frozen-voters-wait-for-a-dead-learner.md) | With one machine dead, freezes of three voters make the ledger wait for it | Open |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |

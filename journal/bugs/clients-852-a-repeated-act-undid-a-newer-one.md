@@ -11,6 +11,6 @@
 **Fix.** The rule for revisions now covers these IDs: after a loss they need `--ledger`, and are refused if a loss has come since that ledger. A block or a suspension needs nothing, and nor does an ID that the command has just made.
 
 **Test.** `an_operators_repeated_command_does_not_undo_a_newer_restriction_after_a_restore`.
-`an_operators_program_that_names_no_ledger_lifts_no_newer_block_after_a_restore` is expected to fail.
+`an_operators_program_that_names_no_ledger_lifts_no_newer_block_after_a_restore` is expected to fail, and so is its twin for a suspension.
 
 **Cost.** On such a ledger, scripts must add the option, even to replay an act that was kept.

@@ -28,4 +28,5 @@ In the second and third comparisons the commits ran in turn on a fresh machine, 
 | | `4702c5b8` | 38, 34, 37 | 100, 923, 102 | 283, 299, 290 |
 
 We first suspected the probes, but `4702c5b8` has none and misses the aim too. The third comparison points to a fix between `45a28ac3` and `4702c5b8`, but is weak evidence:
-in each run the machine's cores waited 11 to 90 s in all for the host's. We have not found which fix, and have tried no cure. Only that command shows the miss, since it needs a large machine.
+in each run the machine's cores waited 11 to 90 s in all for the host's. We have not found which fix, and have tried no cure. The miss needs a large machine, so `confirmed_payments_meet_their_aims_at_40_000_a_second` runs that command as [a long run](../../CONTRIBUTING.md#build-and-test), and is expected to fail.
+That test has not been run on an idle machine.

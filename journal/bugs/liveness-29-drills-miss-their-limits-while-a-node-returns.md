@@ -19,4 +19,5 @@ Catching up now also writes less, and more evenly. [303](../decisions/303-catchi
 `site-loss`, `leader-kill` and `rolling-restart` each passed their last run at full size, which is too few runs to rule out a miss in one of nine.
 
 ## Tests
-**There is none.** The fault is a time on a full-size cluster, so a test of it would neither fail every time nor fit into CI. The drills show it.
+The fault is a time on a full-size cluster, which does not fit into CI. `transfers_take_under_20_ms_while_a_site_catches_up` runs `drill rejoin` as [a long run](../../CONTRIBUTING.md#build-and-test), and is expected to fail.
+That test has not been run, for want of an idle machine. The drill missed that limit in three of three runs at `4702c5b8`.

@@ -33,4 +33,5 @@ A heartbeat's round trip passes about eight threads. If each waits 30 ms for a c
 
 ## Tests
 `machines_that_starve_for_longer_than_the_failure_timeout_remove_nothing` failed 6 of 6 runs without that.
-`commits_that_are_late_because_this_node_stalls_earn_no_room` and `overdue_calls_count_against_all_of_the_limit_but_its_lower_bound` test the changes. The collapse itself has none that is quick. The simulator's starved machines do not slow down with the work that they are given. The command above shows it.
+`commits_that_are_late_because_this_node_stalls_earn_no_room` and `overdue_calls_count_against_all_of_the_limit_but_its_lower_bound` test the changes. The simulator's starved machines do not slow down with the work that they are given.
+So the collapse has only [a long run](../../CONTRIBUTING.md#build-and-test), `starved_nodes_keep_half_their_rate_in_an_overload`, which is expected to fail. On two cores, which the load shared, twelve nodes answered 3,663 of 4,000 a second, and 155 of 60,000.

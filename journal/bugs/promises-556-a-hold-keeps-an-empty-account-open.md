@@ -11,6 +11,6 @@
 **Why no fix is possible.** An emptied account can be closed at once, no money moves into a closed account, and only a block stops a post. With an open hold, one of the three must give way.
 The first does, because the operator can void the hold and then close the account. The same goes for the room in an account, which needs a balance near 2^63.
 
-**Test.** `p10_neither_a_funding_nor_a_closing_stops_a_post` shows the one broken under rules 4, and the other under rules 5. `an_empty_account_can_be_closed_although_anothers_hold_will_credit_it` is expected to fail.
+**Test.** `p10_neither_a_funding_nor_a_closing_stops_a_post` shows the one broken under rules 4, and the other under rules 5. `an_empty_account_can_be_closed_although_anothers_hold_will_credit_it` and `a_credit_that_fits_settles_although_anothers_hold_will_credit_the_account` are expected to fail.
 
 **Cost.** None.

@@ -13,5 +13,6 @@
 | Consecutive releases work together, and one can be rolled back | A new format or protocol stops every node | A known issue. No fix was tried |
 
 ## Tests
-`wiped_node_copies_the_old_history_before_it_votes` is expected to fail. The last row has no such test, because it needs an earlier release's program. `meridian drill upgrade` shows the stop.
+`site_that_slowness_has_left_alone_is_destroyed` and `wiped_node_copies_the_old_history_before_it_votes` are expected to fail.
+For the last row, so are `a_peer_that_knows_only_the_previous_protocol_is_let_in` and `a_disk_keeps_its_earlier_format_until_the_rules_are_switched`. `meridian drill upgrade` shows the stop.
 `meridian bench` says when it has missed the 20 ms. It also [fails if p99 does](promises-780-a-slow-bench-passed.md).

@@ -24,5 +24,5 @@ We tried letting the drills wait longer, and drop their backlog, whenever under 
 A model that read the change pointed out that a stall of the product looks the same as a starved machine. So a cluster that falls behind gets no more time.
 
 ## What stays open
-A starved machine still fails both drills at the full rate, through [operations-103](operations-103-twelve-starved-nodes-collapse.md). There is no expected failure, because it would take minutes and depend on the machine.
+A starved machine still fails both drills at the full rate, through [operations-103](operations-103-twelve-starved-nodes-collapse.md). `the_drill_of_a_long_history_passes_on_one_core` is expected to fail. It takes five minutes, so it is among [the long runs](../../CONTRIBUTING.md#build-and-test).
 We do not know which assertion of `long-history` failed in one earlier run of CI. Three more runs, at a load of about 100 on 32 cores, passed without a violation.

@@ -15,6 +15,7 @@ mod fake;
 mod false_witness;
 mod frozen;
 mod full_disks;
+mod full_size;
 mod fuzzing;
 mod harness;
 mod holds;

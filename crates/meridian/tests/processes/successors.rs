@@ -446,7 +446,19 @@ mod known_issues {
         repeat_a_lost_unblock(&dir, || post("block", uuid::Uuid::new_v4()), || post("unblock", id));
     }
 
-    /// `block` and `unblock` act on account 1, and return the HTTP status.
+    #[test]
+    #[should_panic(expected = "the old unblock has lifted the newer block")]
+    fn an_operators_program_that_names_no_ledger_lifts_no_newer_suspension_after_a_restore() {
+        let dir = three_banks();
+        let post = |action: &str, id: uuid::Uuid| {
+            let body = json!({ "id": id, "action": action, "member": "7" });
+            https(&dir.cluster(), Caller::Operator, "a1", "POST /v1/changes", &body).unwrap().0
+        };
+        let (suspend, id) = (|| post("suspend", uuid::Uuid::new_v4()), uuid::Uuid::new_v4());
+        repeat_a_lost_unblock(&dir, suspend, || post("reinstate", id));
+    }
+
+    /// `block` and `unblock` act on account 1 or its member, and return the HTTP status.
     fn repeat_a_lost_unblock(dir: &TestDir, block: impl Fn() -> u16, unblock: impl Fn() -> u16) {
         let pay = || {
             let body =

@@ -9,10 +9,11 @@ use replication::Site;
 use super::corruptions::expect_no_wrong_balance;
 use super::degraded::lose_site_b;
 use super::duplicates::{
-    clone_with_memory, quiesce_and_take_snapshot, revert, take_snapshots_after,
+    clone_with_memory, quiesce_and_take_snapshot, revert, take_snapshot_after, take_snapshots_after,
 };
 use super::helpers::P0;
 use super::power_losses::power_fails_and_the_witness_loses_its_last_writes;
+use super::recoveries::{has_given_up_commits, recover};
 use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::{BadDisk, FOR_EVER};
@@ -47,6 +48,9 @@ known_issues![
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
     leader_that_is_reverted_with_its_wall_clock_gives_no_early_time: ProductionRoles => "before its transfer was sent",
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
+    reverted_machine_and_an_old_disk_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
+    one_machine_is_reverted_before_the_rules_are_switched: ProductionRoles & FirstRules => "without the committed entry",
+    site_that_slowness_has_left_alone_is_destroyed => "site A has taken settled transfers with it",
     lone_site_that_is_cut_from_the_witness_loses_its_leader => "partitions settle transfers and",
     cut_leaves_a_learner_of_the_witnesss_side_on_the_other: ProductionRoles => "partitions settle transfers",
     witness_and_a_voter_die_at_once_beside_a_slow_learner: ProductionRoles => "partitions settle transfers",
@@ -56,6 +60,7 @@ known_issues![
     site_dies_just_after_a_learner_of_the_other_has_got_a_vote: ProductionRoles => "partitions settle transfers and",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
+    three_voters_freeze_while_a_learner_is_dead: ProductionRoles => "partitions settle transfers and",
     site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
     link_that_flaps_briefly_costs_one_pause => "flaps have each held a transfer up",
     leader_that_stalls_twice_a_second_hands_over_within_500_ms => "a1 still leads",
@@ -98,6 +103,16 @@ fn only_site_and_the_witness_freeze_in_turn(world: &mut World) {
     world.expect_service();
 }
 
+/// They are a quorum that may have been reverted, and b3 may have the last copy of what it had committed.
+fn three_voters_freeze_while_a_learner_is_dead(world: &mut World) {
+    world.kill(B3);
+    world.wait_about_a_second();
+    world.pause(A1 | A2 | W, ms(1500));
+    world.wait(3000..=3100);
+    world.expect_reason(B1, "b3 to");
+    world.expect_service();
+}
+
 /// It stands for any corruption that every check on one machine misses. A read asks no second machine.
 fn node_whose_wrong_balance_fits_its_check_value_does_not_report_it(world: &mut World) {
     expect_no_wrong_balance(world, |world, account| world.corrupt_balance(B3.id(), account));
@@ -123,6 +138,50 @@ fn two_reverted_machines_are_all_that_two_quorums_share(world: &mut World) {
     snapshots.into_iter().for_each(|snapshot| revert(world, snapshot));
     world.reconnect(A2 | B1, A2 | B1 | others);
     world.expect_refusal_at(B3);
+}
+
+/// Only a1, a2 and the witness have the transfer. The witness's poll does not wait for a1, and a2 has forgotten.
+fn reverted_machine_and_an_old_disk_are_all_that_two_quorums_share(world: &mut World) {
+    let snapshot = take_snapshot_after(world, A2, |world| {
+        world.quiesce();
+        lose_site_b(world);
+        world.wait(300..=320);
+        world.back_up();
+    });
+    world.cut(A3, ALL);
+    world.pay_until_settled(A1);
+    world.pause(A1, FOR_EVER);
+    world.swap_disk(W.id(), BadDisk::Old);
+    world.wait(20..=30);
+    revert(world, snapshot);
+    world.start(W);
+    world.reconnect(A3, A2 | W);
+    world.expect_refusal_at(A3);
+}
+
+/// Two majorities need share only one machine.
+fn one_machine_is_reverted_before_the_rules_are_switched(world: &mut World) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, A2), A3 | B2 | B3 | W);
+    world.cut(A1 | A2 | B1, others);
+    world.pay_until_settled(A1);
+    world.pause(A1 | B1, FOR_EVER);
+    world.wait(20..=30);
+    revert(world, snapshot);
+    world.reconnect(A2, others);
+    world.expect_refusal_at(B2);
+}
+
+/// Site B runs throughout, and is only too slow to be waited for.
+fn site_that_slowness_has_left_alone_is_destroyed(world: &mut World) {
+    world.impair(A, B, world.queue(ms(600), ms(100)));
+    world.expect_voters(A);
+    world.pay_until_settled(A1);
+    world.cut(A, B);
+    world.kill(A);
+    world.wait_about_a_second();
+    world.repair_links();
+    recover(world, A);
+    check!(!has_given_up_commits(world), "site A has taken settled transfers with it");
 }
 
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had

@@ -320,6 +320,16 @@ mod known_issues {
         assert_eq!(bank.change(9, Change::Close(account(2))), None);
     }
 
+    /// The post would then overflow.
+    #[test]
+    #[should_panic(expected = "Declined(Overflow)")]
+    fn a_credit_that_fits_settles_although_anothers_hold_will_credit_the_account() {
+        let most = i64::MAX as u64;
+        let mut bank = Bank::under(Rules::NEWEST, &[(200, 0), (0, 0), (0, most)]);
+        assert_eq!(bank.begin(hold(1, 1, &[(2, 100)])), Held);
+        assert_eq!(bank.submit(transfer(2, 3, 2, most)), Some(Outcome::Settled));
+    }
+
     /// No release can switch a ledger to these rules any more, but their logs must replay as they ran.
     #[test]
     #[should_panic(expected = "the funding has taken effect")]
