@@ -8,7 +8,7 @@
 
 **Cause.** A limit that one operator had lowered applied only if it was among that operator's first three. One that the new default made no lowering was not counted at all, and so was taken for a fourth.
 
-**Fix.** Only a fourth or later limit falls back. A rate that is lower than the member's earlier one counts under any default, and comes first. A cleared rate counts only under a low default, so a node refuses a default that would thereby displace a limit in force.
+**Fix.** Only a fourth or later limit falls back. One that was lowered alone counts under any default, also if it was cleared ([security-892](security-892-a-new-default-races-a-limit.md)).
 
 **Test.** `a_change_of_the_default_leaves_each_members_own_limit_in_force`, on real processes.
 

@@ -657,6 +657,8 @@ fn a_second_operator_confirms_a_limit_once_and_that_uses_up_no_allowance() {
     house.limit_needs_a_second("clear 4 --as bob");
     house.yes("limits clear default --as bob");
     house.limit_needs_a_second("set default --reads 1 --as bob");
+    // Without a default, clearing a limit lowers nothing, so doing it again ends its count.
+    house.yes("limits clear 1 --as bob");
     house.yes("limits set 7 --reads 1 --as bob");
 }
 
@@ -681,11 +683,10 @@ fn a_change_of_the_default_leaves_each_members_own_limit_in_force() {
     }
     assert_eq!([7, 8].map(|it| house.is_throttled(it)), [true, false]);
 
-    // Under a low default the three cleared limits count again, and this would be a fourth.
-    house.yes("limits set 7 --reads 1 --as alice");
-    house.limit_needs_a_second("set default --reads 1 --as alice");
-    house.0.refuse("limits set default --reads 1 --as bob --cluster lab.json", "for member 8");
+    // The three cleared limits still count, or a low default would make this a fourth.
+    house.limit_needs_a_second("set 7 --reads 1 --as alice");
     house.yes("limits clear 8 --as bob");
+    house.yes("limits set 7 --reads 1 --as alice");
     lower_default();
 }
 

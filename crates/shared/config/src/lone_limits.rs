@@ -31,15 +31,11 @@ impl Limit {
 impl Policy {
     /// The members whose limits this operator has lowered alone.
     ///
-    /// Those that count under any default come first, so that no change of the default displaces them.
+    /// A cleared limit still counts once the default has risen. Otherwise a low default would make it count
+    /// again, and so displace a limit in force.
     pub fn lowered_by(&self, operator: OperatorName) -> impl Iterator<Item = Limited> {
         let own = self.limits.iter().filter(move |(_, it)| it.set.by == operator);
-        let own = own.filter_map(|(&of, it)| Some((of, it.limit, it.lowered_from?)));
-        let outright = own.clone().filter(|&(_, limit, from)| limit.has_a_rate_below(from));
-        let by_default = own.filter(|&(of, limit, from)| {
-            !limit.has_a_rate_below(from) && self.is_lower(of, limit, from)
-        });
-        outright.chain(by_default).map(|(of, ..)| of)
+        own.filter(|(_, it)| it.lowered_from.is_some()).map(|(&of, _)| of)
     }
 
     /// The target's own limit that is in force.
@@ -47,13 +43,6 @@ impl Policy {
         let Some(it) = self.limits.get(&target) else { return Limit::default() };
         let is_surplus = || self.lowered_by(it.set.by).skip(LONE_LIMITS_MAX).any(|of| of == target);
         it.lowered_from.filter(|_| is_surplus()).unwrap_or(it.limit)
-    }
-
-    /// A member whose setting is in force in `earlier` and not here, although it is the same.
-    pub fn displaced_since(&self, earlier: &Self) -> Option<Limited> {
-        let kept = self.limits.iter().filter(|&(of, it)| earlier.limits.get(of) == Some(it));
-        let mut in_force = kept.filter(|&(&of, it)| earlier.own_limit(of) == it.limit);
-        in_force.find(|&(&of, it)| self.own_limit(of) != it.limit).map(|(&of, _)| of)
     }
 
     /// What [`LimitSet::lowered_from`] would be, if this operator alone gave the target this limit.

@@ -53,6 +53,20 @@ fn one_operator_slows_no_more_members_by_asking_every_node_at_once() {
     assert_eq!((1..=6).filter(is_slowed).count(), 3);
 }
 
+/// Whatever the operator has done at other nodes, those who set the default need not know of it.
+#[test]
+fn no_default_changes_which_of_one_operators_limits_are_in_force() {
+    let limits = json!({ "limits": { "1": {}, "2": {}, "3": {}, "4": { "reads_per_s": 5 } } });
+    let mut policy = amended(&Policy::default(), 1, limits);
+    let from = serde_json::from_value(json!({ "reads_per_s": 9 })).unwrap();
+    policy.limits.values_mut().for_each(|it| it.lowered_from = Some(from));
+    let default = json!({ "limits": { "default": { "reads_per_s": 1 } } });
+    let both = merged(&policy, &amended(&Policy::default(), 2, default));
+    for &member in policy.limits.keys() {
+        assert_eq!(both.own_limit(member), policy.own_limit(member), "member {member}");
+    }
+}
+
 #[test]
 fn the_file_survives_a_restart_and_a_damaged_one_is_not_believed() {
     let directory = tempfile::TempDir::new().unwrap();

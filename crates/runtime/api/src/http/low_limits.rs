@@ -82,14 +82,6 @@ impl LimitRequests {
                  not the default; have a second operator set the same limit within an hour"
             )));
         }
-        if let Some(Limited::Member(member)) = amended.displaced_since(policy) {
-            let by = policy.limits[&Limited::Member(member)].set.by;
-            return Err(refusal(format!(
-                "with this default, {by} alone would have lowered the limits of over \
-                 {LONE_LIMITS_MAX} members; first have a second operator repeat the last `limits` \
-                 command for member {member}"
-            )));
-        }
         *policy = amended;
         Ok(notes)
     }
