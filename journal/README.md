@@ -953,7 +953,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-827](bugs/security-827-one-operator-suspends-every-member.md) | One operator with the role `treasury` can suspend every member | Open |
 | [security-828](bugs/security-828-a-copied-cluster-file-forgot-the-rule.md) | A host forgot its `approvals on` when it got another host's cluster file | Fixed |
 | [security-860](bugs/security-860-a-new-default-undid-a-members-limit.md) | A change of the default rate limit undid a member's own | Fixed |
-| [security-861](bugs/security-861-a-restore-from-an-old-file-refuses-a-valid-key.md) | A restore from an old cluster file and backup refuses a valid key | Open |
+| [security-861](bugs/security-861-a-restore-from-an-old-file-refuses-a-valid-key.md) | A restore from an old cluster file and backup refuses a valid key | Fixed |
 | [security-862](bugs/security-862-a-repeated-approvals-off-forgot-the-rule.md) | Repeating an old `approvals off` made a host forget the rule | Fixed |
 | [security-885](bugs/security-885-a-replacement-could-not-be-confirmed.md) | A second operator could not confirm a replacement | Fixed |
 | [security-886](bugs/security-886-slow-links-double-the-allowance.md) | On slow links, one operator can revoke two others | Open |

@@ -1,15 +1,18 @@
 # security-861: A restore from an old cluster file and backup refuses a valid key
 
-**Status:** Open.
+**Status:** Fixed. It was in no release.
 
 **Found by:** A model acting as a tester of the last fix of [security-463](security-463-keys-of-an-abandoned-restore.md), which caused it.
 
 **How it showed.** A member had once been revoked by name. After a recovery it got a new certificate. A restore then used a backup and a `cluster.json` from before that recovery, and the member got 503 `certificate_of_another_ledger`.
 
-**Cause.** The restore knows nothing of the ledger in between, and takes it for abandoned. Its inputs are the same whether that ledger served or not.
+**Cause.** The restore knows nothing of the ledger in between, and took it for abandoned. Any revocation by name then counted against the key, even one from long before that ledger.
 
-**Why the fix stays.** Without it, a stolen key that was revoked can pay again, and nobody is told. With it, a caller is told why it is refused, and a rotation ends that. Only a comparison of clocks could tell the two keys apart, and generations exist to do without one.
+**Fix.** Against a ledger that a restore has passed over, a revocation counts only if its stamp is no earlier than that ledger, whose time is in the key's generation.
+A recovery knows what was abandoned, and still compares no clocks. Nor does a node that meets the key of a later ledger. A node tells a restore from a recovery by the range that revoked every former node.
+The manual also copies the cluster file to the vault after each recovery and restore.
 
-**What changed.** The manual copied the cluster file to the vault only once, which led straight here. It now does so after each recovery and restore.
+**Cost.** The restore's inputs are the same whether that ledger served or not, except for the times. So if a clock was wrong by more than the time between the revocation and that ledger, it judges wrongly.
+It then refuses a valid key, which a rotation ends, or admits an abandoned one, as `4702c5b8` always did ([security-463](security-463-keys-of-an-abandoned-restore.md)).
 
-**Test.** `a_restore_from_an_old_file_keeps_the_keys_of_a_ledger_that_served_in_between` is expected to fail.
+**Test.** `a_restore_from_an_old_file_keeps_the_keys_of_a_ledger_that_served_in_between`.

@@ -52,9 +52,7 @@ impl ServedLedger {
     /// A revocation by name ends at this ledger's generations, and so misses what was issued for a restore that
     /// was abandoned. The refusal is not final, since that restore may have taken over after all.
     pub(crate) fn check_issuer(&self, it: &Certificate, policy: &Policy) -> Result<(), Problem> {
-        if policy.has_revoked_by_name(&it.identity)
-            && policy.is_of_abandoned_ledger(it, self.id, &self.recoveries)
-        {
+        if policy.has_missed_by_name(it, self.id, &self.recoveries) {
             let message = "your certificate was issued for another ledger, and this one has revoked \
                 its holder; call that ledger's nodes, or ask the operator for a new certificate";
             return Err(Problem::new(Class::Retry, "certificate_of_another_ledger", message));

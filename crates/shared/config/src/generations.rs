@@ -99,13 +99,13 @@ impl Policy {
 
     /// Whether the certificate was issued for a ledger that never took over: one after `ledger`, or one that
     /// any of [these recoveries](crate::Cluster::recoveries) has passed over.
-    pub fn is_of_abandoned_ledger(
+    pub fn is_of_abandoned_ledger<'a>(
         &self,
         certificate: &Certificate,
         ledger: Uuid,
-        recoveries: &BTreeMap<Uuid, Uuid>,
+        recoveries: impl IntoIterator<Item = (&'a Uuid, &'a Uuid)>,
     ) -> bool {
-        let ended = recoveries.iter().filter(|(_, new)| **new <= ledger);
+        let ended = recoveries.into_iter().filter(|(_, new)| **new <= ledger);
         let ended = ended.map(|(&old, &new)| (old, Generations::new(new, []).first));
         ended.chain([(ledger, u64::MAX)]).any(|(ledger, end)| {
             let ranges = self.ranges().filter(|it| it.generation() < end);
@@ -120,10 +120,37 @@ impl Policy {
         self.revoked.contains_key(&range)
     }
 
-    /// Whether this holder has ever been revoked by name. The end of a rotation does not count.
-    pub fn has_revoked_by_name(&self, holder: &Identity) -> bool {
+    /// Whether a revocation by name has missed this caller's certificate, because that is of an abandoned ledger.
+    ///
+    /// A recovery knows that the ledgers which it passes over were abandoned. A restore does not, since its file and
+    /// backup may be from before one that served. There a revocation counts only if it came after that ledger was
+    /// made, which nothing but the clocks can tell.
+    pub fn has_missed_by_name(
+        &self,
+        certificate: &Certificate,
+        ledger: Uuid,
+        recoveries: &BTreeMap<Uuid, Uuid>,
+    ) -> bool {
+        self.last_revoked_by_name_at_ms(&certificate.identity).is_some_and(|at_ms| {
+            let generation = certificate.serial.generation();
+            let is_since =
+                at_ms >= generation.saturating_sub(FIRST_GENERATION) / GENERATIONS_PER_MS;
+            let counted = recoveries.iter().filter(|(_, new)| is_since || !self.is_restored(**new));
+            self.is_of_abandoned_ledger(certificate, ledger, counted)
+        })
+    }
+
+    /// The end of a rotation does not count.
+    fn last_revoked_by_name_at_ms(&self, holder: &Identity) -> Option<u64> {
         let own = self.revoked.range(Serial::range(holder, 0)..=Serial::range(holder, u64::MAX));
-        own.into_iter().any(|(it, _)| it.marked(0) == *it)
+        own.filter(|(it, _)| it.marked(0) == **it).map(|(_, stamp)| stamp.at_ms).max()
+    }
+
+    /// Whether a restore made this ledger. Only that revokes every node's keys, in the ledger's own generations.
+    fn is_restored(&self, ledger: Uuid) -> bool {
+        let first = Generations::new(ledger, []).first;
+        let [from, to] = [1, GENERATIONS_PER_MS].map(|it| Serial::range_of_every_node(first + it));
+        self.revoked.range(from..=to).next().is_some()
     }
 
     /// Whether each range among these ends at a generation, and leaves room for a replacement. One

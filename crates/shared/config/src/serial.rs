@@ -70,7 +70,11 @@ impl Serial {
 
     /// The range of every node's certificates from before this number's generation.
     pub fn predecessors_of_every_node(self) -> Self {
-        Self(RANGE | EVERY_NODE | self.0 & GENERATION)
+        Self::range_of_every_node(self.generation())
+    }
+
+    pub(crate) fn range_of_every_node(generation: u64) -> Self {
+        Self(RANGE | EVERY_NODE | generation_bits(generation))
     }
 
     pub fn to_bytes(self) -> [u8; 16] {

@@ -421,7 +421,8 @@ fn the_keys_of_an_abandoned_restore_are_still_refused_after_a_recovery() {
     let mut restored = Cluster { id: after_ms(1_000), ..cluster.clone() };
     restored.issue(&[Identity::Node("a3".into())].into(), None).unwrap();
     let key = Certificate::load(&restored.node("a3").unwrap().cert).unwrap();
-    let recoveries = [(cluster.id, after_ms(2_000)), (after_ms(2_000), after_ms(3_000))].into();
+    let recoveries: std::collections::BTreeMap<_, _> =
+        [(cluster.id, after_ms(2_000)), (after_ms(2_000), after_ms(3_000))].into();
     let policy = meridian_config::Policy::default();
     for ledger in [0, 2_000, 3_000].map(after_ms) {
         assert!(policy.is_of_abandoned_ledger(&key, ledger, &recoveries), "it is a peer's again");
@@ -467,27 +468,51 @@ fn a_later_restore_still_refuses_the_revoked_key_of_an_abandoned_one() {
     assert!(is_refused, "the second restore has made that key valid again");
 }
 
+enum PassedOver {
+    ByRestore,
+    ByRecovery,
+}
+
+/// A member gets a key from a ledger that a restore or a recovery then passes over. It is revoked by name so long
+/// after that ledger was made, by the clocks, and only the earlier ledger's generations are known there.
+fn is_refused_after(passed_over: PassedOver, revoked_after_ms: i64) -> bool {
+    let ((directory, old), bank) = (create(), Identity::Member(7.try_into().unwrap()));
+    let mut policy = meridian_config::Policy::default();
+    // A ledger of the next two milliseconds does not look later.
+    std::thread::sleep(std::time::Duration::from_millis(3));
+    let mut between = restored(&old, &directory.path().join("between"), &policy);
+    between.issue(&[bank.clone()].into(), None).unwrap();
+    let key = Certificate::load(&between.files_of(&bank).unwrap().cert).unwrap();
+    let at_ms = ((between.id.as_u128() >> 80) as u64).saturating_add_signed(revoked_after_ms);
+    let stamp = meridian_config::Stamp { at_ms, by: Default::default() };
+    policy.revoked.insert(old.generations([]).unwrap().all_of(&bank), stamp);
+    let new = restored(&old, &directory.path().join("new"), &policy);
+    if let PassedOver::ByRestore = passed_over {
+        policy
+            .revoked
+            .extend(new.recorded_revocations().unwrap().into_iter().map(|it| (it, stamp)));
+    }
+    assert!(!policy.is_revoked(key.serial));
+    policy.has_missed_by_name(&key, new.id, &new.recoveries)
+}
+
+#[test]
+fn a_restore_from_an_old_file_keeps_the_keys_of_a_ledger_that_served_in_between() {
+    use PassedOver::{ByRecovery, ByRestore};
+    assert!(!is_refused_after(ByRestore, -1_000), "a key that was never revoked is refused");
+    assert!(is_refused_after(ByRestore, 1_000), "a revoked key is valid again");
+    assert!(is_refused_after(ByRecovery, -1_000), "a recovery has gone by the clocks");
+}
+
 mod known_issues {
     use super::*;
 
-    /// The second restore is given the file and the backup of the first ledger.
+    /// The abandoned restore was made a minute before the revocation, on a host whose clock was an hour ahead.
     #[test]
-    #[should_panic(expected = "a key that was never revoked is refused")]
-    fn a_restore_from_an_old_file_keeps_the_keys_of_a_ledger_that_served_in_between() {
-        let ((directory, old), bank) = (create(), Identity::Member(7.try_into().unwrap()));
-        let mut policy = meridian_config::Policy::default();
-        let stamp = meridian_config::Stamp { at_ms: 0, by: Default::default() };
-        policy.revoked.insert(old.generations([]).unwrap().all_of(&bank), stamp);
-        // A ledger of the next two milliseconds does not look later.
-        std::thread::sleep(std::time::Duration::from_millis(3));
-        let mut served = restored(&old, &directory.path().join("served"), &policy);
-        served.issue(&[bank.clone()].into(), None).unwrap();
-        let key = Certificate::load(&served.files_of(&bank).unwrap().cert).unwrap();
-        let new = restored(&old, &directory.path().join("new"), &policy);
-        assert!(!policy.is_revoked(key.serial));
-        let is_refused = policy.has_revoked_by_name(&bank)
-            && policy.is_of_abandoned_ledger(&key, new.id, &new.recoveries);
-        assert!(!is_refused, "a key that was never revoked is refused");
+    #[should_panic(expected = "the second restore has made that key valid again")]
+    fn a_later_restore_refuses_the_revoked_key_of_an_abandoned_one_whatever_the_clocks_said() {
+        let is_refused = is_refused_after(PassedOver::ByRestore, 60_000 - 3_600_000);
+        assert!(is_refused, "the second restore has made that key valid again");
     }
 
     /// The revocation is made at another admin host.
