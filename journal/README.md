@@ -956,8 +956,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-861](bugs/security-861-a-restore-from-an-old-file-refuses-a-valid-key.md) | A restore from an old cluster file and backup refuses a valid key | Fixed |
 | [security-862](bugs/security-862-a-repeated-approvals-off-forgot-the-rule.md) | Repeating an old `approvals off` made a host forget the rule | Fixed |
 | [security-885](bugs/security-885-a-replacement-could-not-be-confirmed.md) | A second operator could not confirm a replacement | Fixed |
-| [security-886](bugs/security-886-slow-links-double-the-allowance.md) | On slow links, one operator can revoke two others | Open |
-| [security-887](bugs/security-887-a-far-witness-holds-up-a-revocation.md) | With a site down and a far witness, revoking a node needs `--force` | Open |
+| [security-886](bugs/security-886-slow-links-double-the-allowance.md) | On slow links, one operator can revoke two others | Partly fixed |
+| [security-887](bugs/security-887-a-far-witness-holds-up-a-revocation.md) | With a site down and a far witness, revoking a node needs `--force` | Partly fixed |
 | [security-888](bugs/security-888-old-nodes-obeyed-a-revoked-operator.md) | Amid an upgrade, a revocation succeeded although old nodes still obeyed the key | Fixed |
 | [security-892](bugs/security-892-a-new-default-races-a-limit.md) | A new default rate limit can race one operator's limit | Fixed |
 | [security-893](bugs/security-893-one-operator-replaces-an-absent-machine.md) | One operator can replace a briefly absent machine for good | Open |

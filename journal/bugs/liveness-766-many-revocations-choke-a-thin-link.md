@@ -23,4 +23,4 @@ We did not compare one digest of the whole policy. That fails whenever one entry
 
 **Tests.** `a_dial_or_a_survey_carries_only_the_part_of_a_long_policy_that_the_peer_lacks` counts the bytes on real sockets. `each_news_arrives_as_it_was_sent_and_costs_only_what_has_changed` covers an open link.
 
-**Cost.** From 128 revocations and limits, a dial or a survey takes one more round trip. Each link keeps a copy of its last news. A node with an empty disk still gets the whole policy from each peer, which took that witness 3 s.
+**Cost.** From 128 revocations and limits, a survey takes one more round trip, and so does dialling a node that is out of touch ([security-887](security-887-a-far-witness-holds-up-a-revocation.md)). Each link keeps a copy of its last news. A node with an empty disk still gets the whole policy from each peer, which took that witness 3 s.

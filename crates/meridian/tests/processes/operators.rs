@@ -541,8 +541,7 @@ fn one_operator_revokes_no_more_by_asking_every_node_at_once() {
     let nodes = ["a1", "a2", "a3", "b1", "b2", "b3"];
     let victims = nodes.map(|node| {
         house.yes(&format!("certs issue --operator {node}"));
-        let file = house.0.path().join(format!("operator/{node}.pem"));
-        (node, json!({ "revoke": [Certificate::load(&file).unwrap().serial] }))
+        (node, house.revocation_of_operator(node))
     });
     let revoke = |(node, body)| house.https("alice", node, "POST /v1/policy", body).0;
     let statuses = std::thread::scope(|scope| {
@@ -550,6 +549,32 @@ fn one_operator_revokes_no_more_by_asking_every_node_at_once() {
     });
     assert!(statuses.iter().filter(|&&it| it == 409).count() >= 5, "{statuses:?}");
     house.yes("certs revoke --operator alice --as bob --timeout 60");
+}
+
+/// No new connection is made in time here. If a busy machine stalls a link, that is a cut, which can
+/// still let both revocations through. So one round of the three is excused.
+#[test]
+fn one_operator_cannot_revoke_two_others_over_slow_links() {
+    let house = &House::under_the_rule();
+    let operators =
+        (0..3).map(|it| format!(" --operator thief{it} --operator a1x{it} --operator b1x{it}"));
+    house.yes(&format!("certs issue{}", String::from_iter(operators)));
+    house.lab(&["degrade witness:all --delay-ms 300", "degrade a:b --delay-ms 300"]);
+    let has_revoked_both = |round: &u8| {
+        // The last round's late connections would carry this round's announcements.
+        std::thread::sleep(Duration::from_secs(2));
+        let revoke = |node| {
+            let thief = house.0.cluster().acting_as(format!("thief{round}").parse().unwrap());
+            let body = house.revocation_of_operator(&format!("{node}x{round}"));
+            https(&thief, Caller::Operator, node, "POST /v1/policy", &body)
+                .is_ok_and(|it| it.0 == 200)
+        };
+        let are_made = std::thread::scope(|scope| {
+            ["a1", "b1"].map(|it| scope.spawn(move || revoke(it))).map(|it| it.join().unwrap())
+        });
+        are_made == [true; 2]
+    };
+    assert!((0..3).filter(has_revoked_both).count() <= 1, "one operator has revoked two others");
 }
 
 impl House {
@@ -601,6 +626,11 @@ impl House {
     fn revoke_at_a1(&self, nodes: &[&str]) -> u16 {
         let keys = Vec::from_iter(nodes.iter().map(|it| self.key_of(it)));
         self.https("alice", "a1", "POST /v1/policy", json!({ "revoke": keys, "force": true })).0
+    }
+
+    fn revocation_of_operator(&self, name: &str) -> Value {
+        let file = self.0.path().join(format!("operator/{name}.pem"));
+        json!({ "revoke": [Certificate::load(&file).unwrap().serial] })
     }
 
     fn key_of(&self, node: &str) -> config::Serial {
@@ -991,47 +1021,51 @@ mod known_issues {
         assert!(!(3..=8).all(suspend), "one operator has stopped every payment");
     }
 
-    /// See journal/bugs/security-887-a-far-witness-holds-up-a-revocation.md.
+    /// See journal/bugs/security-887-a-far-witness-holds-up-a-revocation.md. The witness's answer takes
+    /// 2.4 s and is awaited for 1.5 s, so a busy machine only widens the gap.
     #[test]
-    #[should_panic(expected = "only a forced revocation succeeds")]
-    fn a_dead_node_can_be_revoked_through_a_far_witness_with_a_long_policy() {
+    #[should_panic(expected = "the revocation needs `--force`")]
+    fn a_dead_node_can_be_revoked_through_a_far_witness() {
         let house = House::start();
-        let revoke = Vec::from_iter((1..=130).map(|it| format!("{it:032}")));
-        until(|| {
-            house.https("alice", "a1", "POST /v1/policy", json!({ "revoke": revoke })).0 == 200
-        });
-        house.serves();
         house.lab(&["kill b"]);
         house.serves();
-        house.lab(&["degrade witness:all --delay-ms 165"]);
-        let words = "--node b2 --stopped b1,b2,b3";
-        let (status, report) =
-            house.0.spawn(&format!("certs revoke {words} --cluster lab.json")).finish();
-        house.revokes_alone(&format!("{words} --force"));
-        assert_eq!(status, Some(0), "only a forced revocation succeeds: {report}");
+        house.lab(&["degrade witness:all --delay-ms 300"]);
+        let words = "certs revoke --node b2 --stopped b1,b2,b3 --cluster lab.json";
+        let (status, report) = house.0.spawn(words).finish();
+        assert_eq!(status, Some(0), "the revocation needs `--force`: {report}");
     }
 
-    /// See journal/bugs/security-886-slow-links-double-the-allowance.md. A busy machine may put a node
-    /// out of touch for a moment, so there are several rounds.
+    /// See journal/bugs/security-886-slow-links-double-the-allowance.md. The requests need not race,
+    /// since neither side ever hears of the other's.
     #[test]
     #[should_panic(expected = "one operator has revoked two others")]
-    fn one_operator_cannot_revoke_two_others_over_slow_links() {
-        let house = &House::under_the_rule();
-        house.lab(&["degrade witness:all --delay-ms 300", "degrade a:b --delay-ms 300"]);
-        for round in 0..10 {
-            let thief = &format!("thief{round}");
-            house.yes(&format!(
-                "certs issue --operator {thief} --operator a1x{round} --operator b1x{round}"
-            ));
-            let revoke = |node| {
-                let file = house.0.path().join(format!("operator/{node}x{round}.pem"));
-                let body = json!({ "revoke": [Certificate::load(&file).unwrap().serial] });
-                house.https(thief, node, "POST /v1/policy", body).0
-            };
-            let statuses = std::thread::scope(|scope| {
-                ["a1", "b1"].map(|it| scope.spawn(move || revoke(it))).map(|it| it.join().unwrap())
-            });
-            assert_ne!(statuses, [200; 2], "one operator has revoked two others");
+    fn one_operator_cannot_revoke_another_on_each_side_of_a_cut() {
+        let house = House::under_the_rule();
+        house.yes("certs issue --operator carol");
+        until(|| house.https("alice", "a1", "GET /v1/status", Value::Null).1["mode"] == "normal");
+        for node in ["a1", "a2", "witness"] {
+            house.lab(&[&format!("cut {node}:a3"), &format!("cut {node}:b")]);
         }
+        let statuses = [("a1", "bob"), ("b1", "carol")].map(|(node, victim)| {
+            house.https("alice", node, "POST /v1/policy", house.revocation_of_operator(victim)).0
+        });
+        assert_ne!(statuses, [200; 2], "one operator has revoked two others");
+    }
+
+    /// See journal/bugs/security-893-one-operator-replaces-an-absent-machine.md.
+    #[test]
+    #[should_panic(expected = "one operator has replaced a machine that was only restarting")]
+    fn one_operator_cannot_replace_a_machine_that_is_down_for_a_moment() {
+        let (house, mut address) = (House::under_the_rule(), unused_addresses());
+        house.lab(&["stop b3"]);
+        let replace = json!({ "action": "replace", "name": "b3", "since": 0, "api": address(), "peer": address() });
+        let mut status = 0;
+        // The cluster refuses until it has seen that the machine is down.
+        until(|| {
+            let answer;
+            (status, answer) = house.https("alice", "a1", "POST /v1/machines", replace.clone());
+            status == 200 || answer.to_string().contains("second operator")
+        });
+        assert_ne!(status, 200, "one operator has replaced a machine that was only restarting");
     }
 }

@@ -248,7 +248,7 @@ impl Host {
         self: &Arc<Self>,
         serials: &[Serial],
     ) -> impl Iterator<Item = String> + use<> {
-        self.gossip.intents.add(serials.iter().map(|&it| (it, config::INTENT_LASTS)));
+        self.gossip.intents.announce(serials);
         let answers = self.directory.topology().map(|topology| {
             self.exchange_policies(&topology).map(move |peer| topology.name(peer).to_owned())
         });

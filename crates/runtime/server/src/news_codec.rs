@@ -37,29 +37,32 @@ enum Chunk<'a> {
 pub(crate) enum Deduplication {
     /// The peer's release reads only plain JSON.
     Off,
-    /// Both policies are short, so offers would not be worth their round trip.
+    /// Both policies are short, so offers would not be worth the round trip that they add to a survey.
     AfterFirstNews,
     WithOffers,
 }
 
 pub(crate) struct NewsCodec {
     agreed: Deduplication,
+    has_offered: bool,
     held_here: HashMap<Digest, Vec<u8>>,
     held_by_peer: HashSet<Digest>,
 }
 
 impl NewsCodec {
     pub fn new(agreed: Deduplication) -> Self {
-        Self { agreed, held_here: HashMap::new(), held_by_peer: HashSet::new() }
+        Self { agreed, has_offered: false, held_here: HashMap::new(), held_by_peer: HashSet::new() }
     }
 
-    /// Tells the peer that it need not send the chunks of this node's own news.
+    /// Tells the peer that it need not send the chunks of this node's own news. Only the first call does so.
     pub fn offer(
         &mut self,
         stream: &mut impl Write,
         own_news: impl FnOnce() -> Vec<u8>,
     ) -> io::Result<()> {
-        if self.agreed != Deduplication::WithOffers {
+        if self.agreed != Deduplication::WithOffers
+            || std::mem::replace(&mut self.has_offered, true)
+        {
             return Ok(());
         }
         self.held_here = chunks(&own_news()).map(|it| (digest(it), it.to_vec())).collect();

@@ -1,4 +1,4 @@
-//! Counts the bytes that a data node and the witness exchange about a long policy, over real sockets.
+//! Checks what it costs nodes to exchange a long policy, over real sockets.
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use config::{Cluster, Policy, PolicyFile};
+use config::{Certificate, Cluster, Policy, PolicyFile};
 use store::Store;
 
 use crate::gossip::Gossip;
@@ -94,4 +94,28 @@ fn a_dial_or_a_survey_carries_only_the_part_of_a_long_policy_that_the_peer_lacks
     assert_eq!(b1.ask_opinion(&route).unwrap().policy, revoking(1..=2000));
     let survey = count.load(Ordering::SeqCst);
     assert!(survey < one_copy / 4, "a survey took {survey} bytes, and the policy has {one_copy}");
+}
+
+/// A dial has little time if it announces a revocation, so the offers must not add a round trip to it.
+#[test]
+fn a_listener_makes_its_offer_before_it_hears_the_dialler_unless_that_is_revoked() {
+    let dir = tempfile::tempdir().unwrap();
+    let [cluster, _] = crate::statements::tests::two_ledgers(dir.path());
+    let ((a1, _), (b1, address)) = (start(&cluster, "a1"), start(&cluster, "b1"));
+    let is_offered = || {
+        let route = ("b1".to_owned(), address.to_string());
+        let (mut stream, mut codec, _) = a1.greet(&route, Purpose::Gossip).unwrap();
+        PeerDirectory::read_introduction(&mut stream).unwrap();
+        codec.read_offer(&mut stream).is_ok()
+    };
+    let mut policy = revoking(1..=130);
+    b1.gossip.merge(policy.clone());
+    assert!(is_offered());
+
+    let stamp = policy.revoked.pop_first().unwrap().1;
+    policy
+        .revoked
+        .insert(Certificate::load(&cluster.node("a1").unwrap().cert).unwrap().serial, stamp);
+    b1.gossip.merge(policy);
+    assert!(!is_offered());
 }

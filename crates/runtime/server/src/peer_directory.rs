@@ -236,13 +236,21 @@ impl PeerDirectory {
         holder.map_or(Ok(()), |node| Err(ChangeRefused::AddressTaken(node.name.clone())))
     }
 
-    /// Exchanges introductions. Both ends call this, and both write before they read, which cannot
+    /// Exchanges introductions. Both ends write before they read, which cannot
     /// deadlock because the messages are short.
     pub fn introduce(&self, stream: &mut (impl Read + Write)) -> io::Result<Introduction> {
+        self.write_introduction(stream)?;
+        Self::read_introduction(stream)
+    }
+
+    pub fn write_introduction(&self, stream: &mut impl Write) -> io::Result<()> {
         let ours = Introduction { since: self.me.since, topology: self.topology() };
         let ours = postcard::to_stdvec(&ours).expect("it is plain data");
         stream.write_all(&[&(ours.len() as u32).to_le_bytes(), &ours[..]].concat())?;
-        stream.flush()?;
+        stream.flush()
+    }
+
+    pub fn read_introduction(stream: &mut impl Read) -> io::Result<Introduction> {
         let (mut len, mut theirs) = ([0; 4], Vec::new());
         stream.read_exact(&mut len)?;
         stream
