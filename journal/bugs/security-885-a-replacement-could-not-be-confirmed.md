@@ -10,7 +10,7 @@ for the revocation. That one's command was told to refresh, then replaced the wi
 **Cause.** A run counted as a repetition only once a certificate had been issued. Each new replacement has a range with another mark, so no two requests matched.
 
 **Fix.** The command finishes the earlier replacement if the machine at this address is down, and `issued/` has its range but the nodes do not.
-The nodes get that range before any certificate is issued, so such a machine has never run. The nodes' rule is unchanged.
+It does not with `--again` ([security-910](security-910-a-replacement-left-the-old-machine-in.md)). The nodes' rule is unchanged.
 
 **Test.** `a_second_operator_confirms_a_replacement_whose_revocation_was_refused`, on real processes. It also checks that the first operator gains nothing by repeating the command.
 

@@ -899,6 +899,34 @@ fn a_second_operator_confirms_a_replacement_whose_revocation_was_refused() {
 }
 
 #[test]
+fn a_machine_that_got_its_key_by_a_rotation_after_a_refused_replacement_can_be_replaced() {
+    let (house, mut address) = (House::start(), unused_addresses());
+    let since = || house.0.cluster().node("b3").unwrap().since;
+    let succeeds =
+        |words: &str| house.0.spawn(&format!("{words} --cluster lab.json")).finish().0 == Some(0);
+    house.lab(&["kill b3"]);
+    // This is what a replacement leaves if its revocation is refused.
+    let (api, peer) = (address(), address());
+    let replace =
+        json!({ "action": "replace", "name": "b3", "since": 0, "api": api, "peer": peer });
+    until(|| house.https("alice", "a1", "POST /v1/machines", replace.clone()).0 == 200);
+    until(|| succeeds("machines refresh") && since() > 0);
+    let (cluster, holder) = (house.0.cluster(), config::Identity::Node("b3".into()));
+    let range = cluster.generations([]).unwrap().before_machine(&holder, since());
+    cluster.record_ranges([range]).unwrap();
+
+    house.yes("certs rotate --node b3");
+    let (key, before) = (house.key_of("b3"), since());
+    until(|| {
+        succeeds("machines refresh")
+            && succeeds(&format!("machines replace b3 --at {api}/{peer} --again"))
+    });
+    let policy = house.https("alice", "a1", "GET /v1/policy", Value::Null).1;
+    assert!(serde_json::from_value::<config::Policy>(policy).unwrap().is_revoked(key));
+    assert!(since() > before);
+}
+
+#[test]
 fn one_operator_can_end_the_rotation_of_every_node_in_turn() {
     let house = House::under_the_rule();
     for node in ["a1", "witness", "b1", "a2"] {
