@@ -385,6 +385,7 @@ These patches are not part of the product.
 - [Withholding the requests that their senders say were declined](experiments/withholding/README.md)
 - [Refusing an unknown owner in the API](experiments/unknown-owners/refuse-in-the-api.patch)
 - [Requiring the ledger's header after a loss](experiments/compulsory-ledger-header/after-a-loss.patch)
+- [Pausing every member's debits after a loss](experiments/paused-debits/until-released.patch)
 - [Two ways to stop a reverted leader's early times](experiments/early-time)
 - [Three fixes for lost histories and fallbacks](experiments/lost-histories/README.md)
 - [Refusing account numbers that a comma may have split](experiments/split-account-numbers/refuse.patch)

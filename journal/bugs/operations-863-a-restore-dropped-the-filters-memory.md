@@ -10,4 +10,4 @@
 
 **Fix.** It is taken from `--succeeds`, at no cost.
 
-**Test.** `a_restore_keeps_the_memory_for_filters`.
+**Test.** `a_restore_keeps_the_memory_for_filters`, which fails without the fix.

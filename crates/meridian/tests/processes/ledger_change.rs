@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use uuid::Uuid;
 
 use crate::backups::{TAKE, three_banks};
-use crate::harness::{TestDir, https, https_stream, member};
+use crate::harness::{TestDir, https, https_stream, member, until};
 
 const MANUAL: &str = include_str!("../../../../docs/ledger-change.md");
 const PAYER: u64 = 7;
@@ -71,6 +71,18 @@ impl Banks {
 
     fn payees_account(&self) -> Value {
         self.call(PAYEE, "GET /v1/accounts/2", &Value::Null)
+    }
+
+    /// Waits until the payer's feed has so many `notices` or `postings` of this payment, and returns them.
+    fn read_feed(&self, payment: &Value, kind: &str, count: usize) -> Vec<Value> {
+        let mut items = Vec::new();
+        until(|| {
+            let mut page = self.call(PAYER, "GET /v1/members/7/feed", &Value::Null);
+            items = serde_json::from_value::<Vec<Value>>(page[kind].take()).unwrap_or_default();
+            items.retain(|it| it["transfer"] == payment["id"]);
+            items.len() == count
+        });
+        items
     }
 
     fn block(&self) {
@@ -138,16 +150,15 @@ fn a_lost_unblock_does_not_decline_a_resent_payment() {
 fn a_resent_post_whose_decline_was_lost_does_not_settle_beside_the_holds_replacement() {
     let (banks, hold, replacement) = (Banks(three_banks()), hold(), attempt());
     assert_eq!(banks.send(&hold), "held");
-    let mut feed = Value::Null;
+    let mut end = Value::Null;
     let since = banks.lose(|| {
         banks.block();
         assert_eq!(banks.end(&hold, "post"), "declined");
         banks.unblock();
         banks.send(&replacement);
-        feed = banks.call(PAYER, "GET /v1/members/7/feed", &Value::Null);
+        end = banks.read_feed(&hold, "notices", 2).remove(1);
     });
     the_manual_says("A hold is affected if its end is");
-    let [_, end] = &feed["notices"].as_array().unwrap()[..] else { panic!("{feed}") };
     let to_the_second = |time: &str| time[.."2000-01-01T00:00:00".len()].to_owned();
     assert!(to_the_second(end["time"].as_str().unwrap()) >= to_the_second(&since), "{end} {since}");
     assert_eq!([banks.use_up(&hold), banks.state_of(&hold)], ["conflict", "held"]);
@@ -206,9 +217,7 @@ fn a_resent_return_can_take_the_key_of_another_so_the_amounts_must_be_compared()
     let settle_two = || assert_eq!([give_back(1, "1"), give_back(2, "2")], ["settled"; 2]);
     let decline_a_third = || banks.decline_a_return(&payment, 3, "1");
     let read_postings = || {
-        let feed = banks.call(PAYER, "GET /v1/members/7/feed", &Value::Null);
-        let postings = feed["postings"].as_array().unwrap().iter();
-        Vec::from_iter(postings.map(|it| {
+        Vec::from_iter(banks.read_feed(&payment, "postings", 3).iter().map(|it| {
             let key = ["transfer", "step", "leg", "account"].map(|name| it[name].clone());
             (key, it["amount"].as_str().unwrap().parse::<i64>().unwrap())
         }))
