@@ -1000,6 +1000,27 @@ fn a_machine_without_a_replica_demands_a_second_operator_only_under_the_rule() {
 }
 
 #[test]
+fn a_node_that_was_down_when_the_rule_was_turned_on_demands_a_second_operator_as_it_starts() {
+    let house = House::start();
+    let alice = house.0.cluster().acting_as("alice".parse().unwrap());
+    let others = ["bob", "operator"].map(|it| house.revocation_of_operator(it)["revoke"][0].take());
+    let revoke = json!({ "revoke": others }).to_string();
+    house.lab(&["stop b3"]);
+    house.yes("approvals on --timeout 60");
+    // A replica counts as caught up although it lacks the last moment's entries.
+    std::thread::sleep(Duration::from_secs(2));
+    let starting = house.0.spawn("lab start b3 --dir .");
+    let mut status = 0;
+    until(|| {
+        let answer = https_once(&alice, Caller::Operator, "b3", "POST /v1/policy", &revoke);
+        status = answer.map_or(0, |it| it.0);
+        [200, 409].contains(&status)
+    });
+    starting.finish();
+    assert_eq!(status, 409);
+}
+
+#[test]
 fn no_vote_of_a_revoked_key_counts_and_its_replacement_votes_anew() {
     let house = House::start();
     house.yes("approvals on --as alice");

@@ -97,6 +97,11 @@ impl ExecutionLoop {
         self.iterate(Scope::Full)?;
         self.publish_full_queues();
         self.inboxes.lets_one_operator_act.store(self.stage.lets_one_operator_act(), Relaxed);
+        self.inboxes.first_catch_up.follow_execution(|| {
+            let topology = self.peers.0.directory.topology();
+            let groups = topology.iter().flat_map(|it| it.groups());
+            groups.filter_map(|it| self.stage.executor(ledger::PartitionId(it.0))).collect()
+        });
         self.peers.0.releases.require(self.stage.known_rules());
         self.stage.note_turn(self.started.elapsed() - now);
         Ok(())

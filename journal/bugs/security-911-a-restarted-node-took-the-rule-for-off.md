@@ -1,0 +1,16 @@
+# security-911: A node that had just restarted took the two-person rule for off
+
+**Status:** Fixed. `4702c5b8` has it.
+
+**Found by:** A model acting as a tester, on real processes.
+
+**How it showed.** After `approvals on`, b3 was restarted. One operator repeated a request to revoke both others there, and got 200 as soon as b3 answered.
+
+**Cause.** A node reads the rule from its own replicas. It acts for operators once it hears a leader, while those still replay or catch up, and may show a time before the switch.
+
+**Fix.** Until its replicas have caught up once (`server/src/first_catch_up.rs`), a node asks the ledger, as one without a replica does. With no answer within 500 ms, it assumes that the rule is on.
+After that it believes its replicas again, so that with the rule off one operator can still revoke keys in an outage.
+
+**Test.** `a_node_that_was_down_when_the_rule_was_turned_on_demands_a_second_operator_as_it_starts`, on real processes.
+
+**Cost.** With the rule off, such a node may answer 409 `second_operator_required` to a large revocation or a lower limit. The commands ask every node, so that matters only if none has caught up.
