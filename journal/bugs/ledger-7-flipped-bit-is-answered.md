@@ -46,17 +46,20 @@ The tests are `a_call_whose_caller_has_changed_while_it_waited_does_not_go_on` a
 |---|---|---|
 | The bytes between TLS and the parser, and between the encoder and TLS | Move the wrong money, or change an answer | No fix is possible, as below |
 | A value while a thread computes with it, and the one comparison with a limit | Give a wrong answer before the node halts | No fix is possible on one node |
-| A connection's caller and stream numbers, pointers, and the program's own code | Act for another member, or misdirect a reply | Much of it is in libraries |
-| The parts of the audit log that a waiting scan shares with its partition | Change an entry or a cut-off in one page | They have no check value in the partition either |
-| Which stage each transfer of a chain is in, the state of an admin call's task, and the revoked voters that an operator's call has met | Skip or repeat a step, or find the wrong approval | Not built |
+| A connection's stream numbers, an operator's name and roles there, pointers, and the program's own code | Misdirect a reply, or misjudge an operator's call | Much of it is in libraries. No test shows it |
+| The parts of the audit log that a waiting scan shares with its partition | Change an entry or a cut-off in one page | They have no check value in the partition either, and one for each scan would hash the whole log. `a_cutoff_that_has_changed_while_its_scan_waited_is_not_shown` is expected to fail |
 
-Three earlier rows are closed. Speed was not measured. A transfer's gateway hashes some tens of bytes about ten more times for each response.
+These were once in that table. Each test fails without its check. Speed was not measured. A transfer's gateway hashes some tens of bytes about fifteen more times for each response.
 
 | What | How | Test |
 |---|---|---|
 | A chain's indexes, a call's flags, and the copy of an operator's call | They are sealed between two responses. A chain's lists are left out, so the work stays linear | `a_chain_whose_index_has_changed_while_it_waited_gives_no_reply`, `a_call_whose_flags_have_changed_while_it_waited_is_not_refused` |
 | The call that a transfer's command names | It is part of the batch's sum. We had thought that this needs a new protocol, but the encoder can subtract that part and the decoder add it again | `a_transfer_that_names_another_call_is_noticed_on_either_side_of_the_wire` |
 | A scan that waits for the disk | It is sealed until a thread runs it, without what it shares | `a_scan_that_has_changed_while_it_waited_is_not_run` |
+| Which stage each transfer of a chain is in | Each is sealed with its answer. A flip could let a transfer overtake another | `a_chain_with_a_transfer_whose_stage_has_changed_is_not_logged` |
+| The state of an admin call, a funding or a proposal, and the places of a batch's openings | They are sealed between two responses | `an_admin_call_whose_state_has_changed_while_it_waited_does_not_go_on`, `a_proposal_whose_voters_have_changed_while_it_waited_is_not_logged` |
+| The revoked voters that an operator's call has met | They are sealed | `no_approval_is_sought_once_the_revoked_voters_have_changed` |
+| A connection's caller | It is sealed once the connection is admitted | `a_connection_whose_caller_has_changed_acts_for_nobody` |
 
 We did not have a second node confirm each answer, which would add a hop to every call. Not even that would close the gap.
 A member that sends the amount 3, and one that sends 1 whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.

@@ -139,3 +139,20 @@ impl AuditScan {
         Some(page)
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use super::*;
+    use crate::{PartitionId, Placement, check_value_of};
+
+    #[test]
+    #[should_panic(expected = "the change is not noticed")]
+    fn a_cutoff_that_has_changed_while_its_scan_waited_is_not_shown() {
+        let placement = Placement { key: [0; 16], partitions: 1.try_into().unwrap() };
+        let request = AuditRequest::Cutoffs { after: None, limit: 1, member: None };
+        let mut scan = Partition::new(PartitionId(0), placement).plan_audit(request);
+        let check = check_value_of(&scan);
+        scan.latest_cutoff = Some(CutoffReport::default().into());
+        assert_ne!(check_value_of(&scan), check, "the change is not noticed");
+    }
+}

@@ -8,14 +8,14 @@ use ledger::{
 use serde::Serialize;
 use service::{AUDIT_PAGE_MAX, Caller, Reply, RetryReason};
 
-use crate::Sealed;
 use crate::message::{Query, Request, Response};
 use crate::outbox::{Outbox, Source};
 
+#[derive(Serialize)]
 pub(super) enum AdminTask {
     /// Like a transfer, it is looked up before it is logged.
     Write {
-        what: Sealed<Write>,
+        what: Write,
         /// The latest epoch in which it has stayed undecided.
         undecided_in: Option<Epoch>,
         awaits_lookup: bool,
@@ -58,7 +58,7 @@ impl Write {
 
 impl AdminTask {
     pub fn write(what: Write) -> Self {
-        Self::Write { what: what.into(), undecided_in: None, awaits_lookup: false }
+        Self::Write { what, undecided_in: None, awaits_lookup: false }
     }
 
     pub fn cutoff(number: Option<CutoffNumber>, caller: Caller) -> Self {
@@ -121,7 +121,7 @@ impl AdminTask {
             }
             (Self::Write { what, .. }, Response::AdminOpFinished(finished, report)) => {
                 let RecentOutcome { outcome, origin: first_call } = *finished;
-                let (Write::Op(op) | Write::UnreservedFunding(op)) = &**what else {
+                let (Write::Op(op) | Write::UnreservedFunding(op)) = &*what else {
                     return Some(Reply::Noted);
                 };
                 match (outcome, report) {

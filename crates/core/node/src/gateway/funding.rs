@@ -10,20 +10,21 @@
 //!    have been switched since, that stays undecided, and it begins again.
 
 use ledger::{AdminOp, AuditLog, CallRef, PartitionId, Placement, Rules, StepKey, Transfer};
+use serde::Serialize;
 use service::{Caller, Reply};
 
 use super::admin::{AdminTask, Write};
 use super::transfer::TransferTask;
-use crate::Sealed;
 use crate::message::{Query, Response};
 use crate::outbox::Outbox;
 
+#[derive(Serialize)]
 pub(super) struct FundingTask {
     /// Each of the first two steps is `None` once it is done.
     question: Option<Query>,
     reservation: Option<TransferTask>,
     funding: AdminTask,
-    op: Sealed<Box<AdminOp>>,
+    op: Box<AdminOp>,
     placement: Placement,
 }
 
@@ -34,7 +35,7 @@ impl FundingTask {
             question: Some(Query::AdminOp(StepKey::of_admin_op(op.id))),
             reservation: Some(TransferTask::new(&reservation, Caller::Operator, placement)),
             funding: AdminTask::write(Write::Op(op.clone())),
-            op: op.into(),
+            op,
             placement: *placement,
         }
     }
@@ -64,7 +65,7 @@ impl FundingTask {
             matches!(&self.funding, AdminTask::Write { what, .. } if what.is_unreserved_funding());
         match response {
             Response::AdminOpUndecided(_) if is_unreserved => {
-                *self = Self::new(self.op.clone().open(), &self.placement);
+                *self = Self::new(self.op.clone(), &self.placement);
             }
             _ if is_last_round || matches!(response, Response::AdminOpFinished(..)) => {
                 return self.funding.on_response(response, origin, outbox);
@@ -72,8 +73,7 @@ impl FundingTask {
             Response::AdminOpUnknown(rules, _) => {
                 self.question.take()?;
                 if self.reservation.take_if(|_| rules < Rules::V2).is_some() {
-                    self.funding =
-                        AdminTask::write(Write::UnreservedFunding(self.op.clone().open()));
+                    self.funding = AdminTask::write(Write::UnreservedFunding(self.op.clone()));
                 }
             }
             response => match self.reservation.as_mut()?.on_response(response, origin, outbox)? {

@@ -26,16 +26,17 @@ pub(super) struct OperatorTask {
     seeks_approval: Sealed<bool>,
     /// While it does, the places of the acts that it asks about.
     unanswered: Sealed<Vec<usize>>,
-    credential: Credential,
+    credential: Sealed<Credential>,
     /// The voters that have been met, and whose keys are revoked.
-    revoked: BTreeSet<Voter>,
+    revoked: Sealed<BTreeSet<Voter>>,
 }
 
 impl OperatorTask {
     pub fn new(task: Task, call: Call, attribution: Attribution, credential: Credential) -> Self {
         let (origin, is_grave) = (CallRef(0), call.is_grave());
         let mandate = Mandate { origin, attribution, is_grave, approval: None, round: 0 }.into();
-        let (call, unanswered, revoked) = (call.into(), Vec::new().into(), BTreeSet::new());
+        let (call, unanswered) = (call.into(), Vec::new().into());
+        let (credential, revoked) = (credential.into(), BTreeSet::new().into());
         Self { task, call, mandate, seeks_approval: false.into(), unanswered, credential, revoked }
     }
 
@@ -47,8 +48,10 @@ impl OperatorTask {
         if *self.seeks_approval {
             let acts = self.call.acts();
             let acts = self.unanswered.iter().filter_map(|&place| acts.get(place).cloned());
-            let query =
-                Query::Approval(self.mandate.round, (acts.collect(), self.revoked.clone()).into());
+            let query = Query::Approval(
+                self.mandate.round,
+                (acts.collect(), self.revoked.clone().open()).into(),
+            );
             outbox.read(AuditLog::ADMIN_PARTITION, origin, query);
         } else {
             outbox.accompany(self.mandate(origin), |outbox| self.task.start(origin, outbox));
@@ -108,7 +111,7 @@ impl OperatorTask {
         voters.retain(|it| self.credential.has_revoked(it));
         if !voters.is_empty() {
             let known = self.revoked.len();
-            self.revoked.extend(voters);
+            self.revoked.change(|it| it.extend(voters));
             return (self.revoked.len() > known).then_some(());
         }
         if let (Task::Transfer(chain), Some(&uncovered)) =
@@ -139,5 +142,23 @@ impl OperatorTask {
             _ if refusals.len() > 1 => Reply::Batch(refusals.collect()),
             retry => refusals.next().unwrap_or(retry),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Time;
+    use crate::gateway::admin::AdminTask;
+
+    #[test]
+    #[should_panic(expected = "this node's memory is corrupt")]
+    fn no_approval_is_sought_once_the_revoked_voters_have_changed() {
+        let inner = Task::Admin(AdminTask::audit(0, 1).into());
+        let mut task =
+            OperatorTask::new(inner, Call::Status, Attribution::default(), Credential::default());
+        task.revoked.corrupt().insert(Voter { name: Default::default(), key: None });
+        let outbox = &mut Outbox::new(replication::NodeId(1), 1, 1, Time::ZERO);
+        task.on_response(Response::NeedsApproval(0), CallRef(0), outbox);
     }
 }

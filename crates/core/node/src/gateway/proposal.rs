@@ -11,6 +11,7 @@ use ledger::{
     AccountId, AuditLog, CallRef, Command, KeyedStep, PartitionId, Placement, ProposalAnswer,
     ProposalRefusal, ProposalStep, Voter,
 };
+use serde::Serialize;
 use service::{Credential, ProposalCall, Reply, accounts_of_act};
 
 use crate::Sealed;
@@ -19,14 +20,15 @@ use crate::outbox::Outbox;
 
 pub(super) struct ProposalTask {
     call: Sealed<ProposalCall>,
-    credential: Credential,
+    credential: Sealed<Credential>,
     /// The accounts that are not yet known to exist.
-    unchecked: BTreeMap<PartitionId, BTreeSet<AccountId>>,
+    unchecked: Sealed<BTreeMap<PartitionId, BTreeSet<AccountId>>>,
     /// It is taken once those accounts have been read from the acts.
-    unparsed: Option<Placement>,
-    voters: Voters,
+    unparsed: Sealed<Option<Placement>>,
+    voters: Sealed<Voters>,
 }
 
+#[derive(Serialize)]
 enum Voters {
     Awaited,
     /// The ledger's rules keep no keys.
@@ -36,18 +38,21 @@ enum Voters {
 
 impl ProposalTask {
     pub fn new(call: ProposalCall, credential: Credential, placement: &Placement) -> Self {
-        let (unchecked, unparsed) = (BTreeMap::new(), Some(*placement));
-        Self { call: call.into(), credential, unchecked, unparsed, voters: Voters::Awaited }
+        let (unchecked, unparsed) = (BTreeMap::new().into(), Some(*placement).into());
+        let (credential, voters) = (credential.into(), Voters::Awaited.into());
+        Self { call: call.into(), credential, unchecked, unparsed, voters }
     }
 
     /// This takes milliseconds, so a call that is refused must not get as far.
     fn parse_acts(&mut self) {
-        if let Some(placement) = self.unparsed.take()
+        if let Some(placement) = self.unparsed.change(Option::take)
             && let ProposalCall::Step(_, ProposalStep::Propose { acts, .. }) = &*self.call
         {
-            for account in acts.iter().flat_map(|act| accounts_of_act(act)) {
-                self.unchecked.entry(placement.of_account(account)).or_default().insert(account);
-            }
+            self.unchecked.change(|unchecked| {
+                for account in acts.iter().flat_map(|act| accounts_of_act(act)) {
+                    unchecked.entry(placement.of_account(account)).or_default().insert(account);
+                }
+            });
         }
     }
 
@@ -60,22 +65,22 @@ impl ProposalTask {
     }
 
     pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
-        test(AuditLog::ADMIN_PARTITION) || self.unchecked.keys().copied().any(test)
+        test(AuditLog::ADMIN_PARTITION) || self.unchecked.unchecked().keys().copied().any(test)
     }
 
     pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
         self.parse_acts();
-        for (&partition, accounts) in &self.unchecked {
+        for (&partition, accounts) in &*self.unchecked {
             outbox.read(partition, origin, Query::FirstUnknown(accounts.iter().copied().collect()));
         }
-        if matches!(self.voters, Voters::Awaited) {
+        if matches!(*self.voters, Voters::Awaited) {
             outbox.read(AuditLog::ADMIN_PARTITION, origin, Query::Voters);
         }
         self.ask_if_ready(origin, outbox);
     }
 
     fn ask_if_ready(&self, origin: CallRef, outbox: &mut Outbox) {
-        let revoked = match &self.voters {
+        let revoked = match &*self.voters {
             _ if !self.unchecked.is_empty() => return,
             Voters::Awaited => return,
             Voters::Unkeyed => None,
@@ -107,17 +112,19 @@ impl ProposalTask {
         match response {
             Response::Proposal(answer) => return Some(Reply::Proposal(answer)),
             Response::FirstUnknown(partition, unknown) => {
-                self.unchecked.remove(&partition)?;
+                self.unchecked.change(|it| it.remove(&partition))?;
                 if let Some(account) = unknown {
                     let refusal = ProposalAnswer::Refused(ProposalRefusal::UnknownAccount(account));
                     return Some(Reply::Proposal(refusal.into()));
                 }
             }
-            Response::Voters(all) if matches!(self.voters, Voters::Awaited) => {
-                self.voters = all.map_or(Voters::Unkeyed, |mut voters| {
-                    voters.retain(|it| self.credential.has_revoked(it));
-                    Voters::Revoked(voters)
-                });
+            Response::Voters(all) if matches!(*self.voters, Voters::Awaited) => {
+                self.voters = all
+                    .map_or(Voters::Unkeyed, |mut voters| {
+                        voters.retain(|it| self.credential.has_revoked(it));
+                        Voters::Revoked(voters)
+                    })
+                    .into();
             }
             _ => return None,
         }
@@ -141,5 +148,17 @@ mod tests {
         assert!(task.unchecked.is_empty());
         task.start(CallRef(0), &mut Outbox::new(replication::NodeId(1), 1, 1, Time::ZERO));
         assert_eq!(task.unchecked.len(), 1);
+    }
+
+    /// A revoked key's vote would count.
+    #[test]
+    #[should_panic(expected = "this node's memory is corrupt")]
+    fn a_proposal_whose_voters_have_changed_while_it_waited_is_not_logged() {
+        let placement = Placement { key: [0; 16], partitions: 1.try_into().unwrap() };
+        let step = ProposalStep::Propose { acts: BTreeSet::new().into(), seconds: 1 };
+        let call = ProposalCall::Step(Default::default(), step);
+        let mut task = ProposalTask::new(call, Credential::default(), &placement);
+        *task.voters.corrupt() = Voters::Unkeyed;
+        task.start(CallRef(0), &mut Outbox::new(replication::NodeId(1), 1, 1, Time::ZERO));
     }
 }

@@ -54,11 +54,11 @@ pub(super) enum Task {
     Open {
         shares: Vec<Share>,
         results: Sealed<Vec<OpeningResult>>,
-        batch: Box<OpeningBatch>,
+        batch: Box<Sealed<OpeningBatch>>,
     },
-    Admin(AdminTask),
+    Admin(Sealed<AdminTask>),
     Proposal(Box<ProposalTask>),
-    Funding(Box<FundingTask>),
+    Funding(Box<Sealed<FundingTask>>),
     Step(Box<Sealed<StepTask>>),
     /// Any partition can log the question. Each member has its own, which spreads the load.
     Position(Sealed<MemberId>, PartitionId),
@@ -73,7 +73,7 @@ pub(super) enum Task {
 pub(super) struct Share {
     partition: PartitionId,
     openings: Sealed<Vec<Opening>>,
-    places: Vec<usize>,
+    places: Sealed<Vec<usize>>,
 }
 
 impl Task {
@@ -129,27 +129,27 @@ impl Task {
                 }
                 let share = |(partition, places): (_, Vec<usize>)| {
                     let openings = Vec::from_iter(places.iter().map(|&it| openings[it])).into();
-                    Share { partition, openings, places }
+                    Share { partition, openings, places: places.into() }
                 };
                 let shares =
                     placement.all().zip(places).filter(|it| !it.1.is_empty()).map(share).collect();
                 Ok(Self::Open {
                     shares,
                     results: vec![OpeningResult::Conflict; openings.len()].into(),
-                    batch: batch.into(),
+                    batch: Box::new(batch.into()),
                 })
             }
             Call::AdminOp(op) if op.action.is_funding() => {
-                Ok(Self::Funding(FundingTask::new(op, placement).into()))
+                Ok(Self::Funding(Box::new(FundingTask::new(op, placement).into())))
             }
-            Call::AdminOp(op) => Ok(Self::Admin(AdminTask::write(Write::Op(op)))),
-            Call::Note(note) => Ok(Self::Admin(AdminTask::write(Write::Note(note)))),
+            Call::AdminOp(op) => Ok(Self::Admin(AdminTask::write(Write::Op(op)).into())),
+            Call::Note(note) => Ok(Self::Admin(AdminTask::write(Write::Note(note)).into())),
             Call::Proposal(call) => Ok(Self::of_proposal(*call, Credential::default(), config)),
             Call::Signed(_) => Err(Reply::Forbidden),
-            Call::Cutoff(number) => Ok(Self::Admin(AdminTask::cutoff(number, caller))),
-            Call::Audit { after, limit } => Ok(Self::Admin(AdminTask::audit(after, limit))),
+            Call::Cutoff(number) => Ok(Self::Admin(AdminTask::cutoff(number, caller).into())),
+            Call::Audit { after, limit } => Ok(Self::Admin(AdminTask::audit(after, limit).into())),
             Call::Cutoffs { after, limit } => {
-                Ok(Self::Admin(AdminTask::cutoffs(after, limit, caller)))
+                Ok(Self::Admin(AdminTask::cutoffs(after, limit, caller).into()))
             }
             Call::Payment(call) => Ok(match *call {
                 PaymentCall::Begin(step) => {
@@ -233,7 +233,7 @@ impl Task {
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
             Self::Admin(_) | Self::Gated(..) => test(AuditLog::ADMIN_PARTITION),
             Self::Proposal(task) => task.involves(test),
-            Self::Funding(task) => task.involves(test),
+            Self::Funding(task) => task.unchecked().involves(test),
             Self::Step(task) => task.unchecked().involves(test),
             Self::Position(_, partition) => test(*partition),
             Self::OwnAccount(task) => test(task.partition),
@@ -251,12 +251,12 @@ impl Task {
             Self::Query(query) => query.start(origin, outbox),
             Self::Open { shares, batch, .. } => {
                 for Share { partition, openings, .. } in shares {
-                    outbox.log(*partition, Command::Open(origin, openings.to_vec(), **batch));
+                    outbox.log(*partition, Command::Open(origin, openings.to_vec(), ***batch));
                 }
             }
-            Self::Admin(task) => task.start(origin, outbox),
+            Self::Admin(task) => task.change(|it| it.start(origin, outbox)),
             Self::Proposal(task) => task.start(origin, outbox),
-            Self::Funding(task) => task.start(origin, outbox),
+            Self::Funding(task) => task.change(|it| it.start(origin, outbox)),
             Self::Step(task) => task.change(|it| it.start(origin, outbox)),
             &mut Self::Position(member, partition) => {
                 outbox.log(partition, Command::Position(origin, *member))
@@ -312,7 +312,9 @@ impl Task {
                 shares.is_empty().then(|| Reply::Opened(results.change(std::mem::take)))
             }
             (Self::Proposal(task), response) => task.on_response(response, origin, outbox),
-            (Self::Funding(task), response) => task.on_response(response, origin, outbox),
+            (Self::Funding(task), response) => {
+                task.change(|it| it.on_response(response, origin, outbox))
+            }
             (Self::Step(task), response) => {
                 task.change(|it| it.on_response(response, origin, outbox))
             }
@@ -322,7 +324,9 @@ impl Task {
             (Self::OwnAccount(task), Response::ChangedOwn(it, revision)) => {
                 task.change(|task| task.on_change(it, revision, origin, outbox))
             }
-            (Self::Admin(task), response) => task.on_response(response, origin, outbox),
+            (Self::Admin(task), response) => {
+                task.change(|it| it.on_response(response, origin, outbox))
+            }
             (Self::Operator(task), response) => task.on_response(response, origin, outbox),
             _ => None,
         }

@@ -105,6 +105,18 @@ fn a_call_whose_flags_have_changed_while_it_waited_is_not_refused() {
     gateway.give_up(origin, RetryReason::Overloaded, &mut outbox);
 }
 
+/// It would ask for another page of the audit log.
+#[test]
+#[should_panic(expected = "this node's memory is corrupt")]
+fn an_admin_call_whose_state_has_changed_while_it_waited_does_not_go_on() {
+    let Fixture { config, mut outbox, .. } = Fixture::with_calls(0, LEADER);
+    let mut task =
+        Task::new(Call::Audit { after: 4, limit: 1 }, Caller::Operator, &config).unwrap();
+    let Task::Admin(state) = &mut task else { panic!("it is another task") };
+    *state.corrupt() = admin::AdminTask::audit(5, 1);
+    task.start(CallRef(0), &mut outbox);
+}
+
 #[test]
 fn a_caller_whose_queue_stands_is_refused_at_once_and_another_is_not() {
     let mut fixture = Fixture::with_calls(10, LEADER);
