@@ -390,7 +390,7 @@ These patches are not part of the product.
 - [Three fixes for lost histories and fallbacks](experiments/lost-histories/README.md)
 - [Refusing account numbers that a comma may have split](experiments/split-account-numbers/refuse.patch)
 - [Drills that wait for transfers, and not for time](experiments/starved-drills/wait-for-transfers.patch)
-- [Stricter clocks](experiments/stricter-clocks/README.md)
+- [Other rules for the clocks](experiments/stricter-clocks/README.md)
 
 ## Bugs
 
@@ -516,7 +516,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [ledger-4](bugs/ledger-4-a-settlement-time-before-the-transfer.md) | After a freeze or a cut, a settlement time was up to a minute before the transfer was sent | Fixed |
 | [ledger-5](bugs/ledger-5-statement-shows-money-before-the-opening.md) | A statement through a cut-off showed money in an account that was opened later | Fixed |
 | [ledger-6](bugs/ledger-6-opening-balance-reaches-a-suspended-member.md) | An opening balance moved money to a suspended member | Fixed |
-| [ledger-7](bugs/ledger-7-flipped-bit-is-answered.md) | A node with one flipped bit in a balance answers from it | Fixed |
+| [ledger-7](bugs/ledger-7-flipped-bit-is-answered.md) | A node with one flipped bit in a balance answers from it | Partly fixed |
 | [ledger-8](bugs/ledger-8-corrupt-epoch-number-is-believed.md) | A corrupt epoch number is believed, and stops the ledger for good | Fixed |
 | [ledger-9](bugs/ledger-9-a-leader-without-a-time-looks-healthy.md) | A leader without a second clock logged no transfer, while every node said `normal` and ready | Fixed |
 | [ledger-10](bugs/ledger-10-a-flipped-bit-makes-a-used-id-seem-new.md) | One flipped bit in the dedup window made a used ID seem new | Fixed |

@@ -1,6 +1,7 @@
 # 790 A leader probes a peer's clock before it logs a call
 
-**Status:** Undone before any release. [The patch](../experiments/early-time/neighbour-probes.patch) has the code and its scripts, and would now need rules 9.
+**Status:** Undone before any release. [The patch](../experiments/early-time/neighbour-probes.patch) has the code and its scripts, as of `f78ea0c1`.
+It switches the probes on with rules 8. Nodes that are released with rules 8 answer no probe, so it would need the first rules that no release knows.
 
 ## The problem
 A leader that was reverted or suspended with both its clocks has no sign of that ([replication-531](../bugs/replication-531-what-a-copy-can-still-do.md)).
@@ -20,7 +21,7 @@ On real processes, with the leader's clocks held still for 0.6 s, a payment that
 - An answer is in step if its clock has gained at most 50 ms on the entry's time. Synchronized clocks may be that far apart.
 - After 3 ms without one, every peer is probed. The answers replace the old readings, so the median moves to the right time.
 - If none is in step even by new readings of every clock, the batch is logged, and that lead is allowed from then on. A silent peer or witness is awaited for 200 ms.
-- Earlier releases ignore a probe, so it takes rules 8. The protocol is the same.
+- Earlier releases ignore a probe, so it takes new rules. The protocol is the same.
 
 ## What failed
 - At first only the data nodes were asked again. The witness's old answer then objected to their time, and the script still failed 15 of 30 seeds.

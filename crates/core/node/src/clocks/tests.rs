@@ -651,6 +651,19 @@ fn a_lone_sites_drift_counts_also_while_the_witness_is_down() {
     cluster.expect_no_wrong_outcome();
 }
 
+/// To the site, the witness seems to have been suspended for most of the time between two answers.
+#[test]
+fn a_lone_site_whose_clocks_race_without_a_gap_decides_no_deadline() {
+    let mut cluster = Cluster::left_alone();
+    cluster.run();
+    for _ in 0..75 {
+        cluster.leads_ms[3..].iter_mut().for_each(|it| *it += 40);
+        cluster.gained_ms += 40;
+        cluster.run_for(1);
+    }
+    cluster.expect_no_wrong_outcome();
+}
+
 #[test]
 fn a_lone_site_whose_machines_stood_still_with_both_clocks_lets_no_deadline_pass() {
     let mut cluster = Cluster::left_alone();
