@@ -641,6 +641,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-760](bugs/liveness-760-a-leader-without-a-time-started-empty-epochs.md) | A leader that waited for the witness's clock started empty epochs | Fixed |
 | [liveness-766](bugs/liveness-766-many-revocations-choke-a-thin-link.md) | With thousands of revocations, a restart could choke a thin link to the witness | Fixed |
 | [liveness-870](bugs/liveness-870-probes-piled-up-before-rules-8.md) | Before rules 8, a leader's probes piled up | Fixed |
+| [liveness-930](bugs/liveness-930-a-lone-site-restarts-far-from-the-witness.md) | A lone site that restarts cannot connect to a very slow witness | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -964,6 +965,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-893](bugs/security-893-one-operator-replaces-an-absent-machine.md) | One operator can replace a briefly absent machine for good | Open |
 | [security-910](bugs/security-910-a-replacement-left-the-old-machine-in.md) | A replacement could succeed and leave the old machine in | Fixed |
 | [security-911](bugs/security-911-a-restarted-node-took-the-rule-for-off.md) | A node that had just restarted took the two-person rule for off | Fixed |
+| [security-931](bugs/security-931-a-node-that-is-behind-takes-the-rule-for-off.md) | A node that is behind takes the two-person rule for off | Open |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |

@@ -16,4 +16,4 @@ An objection outlasts the witness for the same reason: its death does not make t
 The expected failure then passed. But a lone site whose clocks raced for 0.75 s gave times 3,000 ms ahead with no doubt, which `a_lone_site_whose_clocks_race_without_a_gap_decides_no_deadline` shows.
 The other 70 tests of the clocks passed. The promises assume no such limit, so this trades a wait for a wrong answer, and we left it out. It was not run on real processes.
 
-**Test.** `a_witness_that_was_suspended_with_both_its_clocks_delays_no_lone_site` is expected to fail.
+**Tests.** `a_witness_that_was_suspended_with_both_its_clocks_delays_no_lone_site` and `a_witness_whose_clocks_both_drift_delays_no_lone_site` are expected to fail.

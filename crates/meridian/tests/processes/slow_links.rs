@@ -45,3 +45,22 @@ fn a_witness_behind_a_thin_link_returns_despite_2000_revocations() {
     dir.succeed("lab start all --dir .");
     await_service(&dir);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// See journal/bugs/liveness-930-a-lone-site-restarts-far-from-the-witness.md.
+    #[test]
+    #[should_panic(expected = "the site has not resumed")]
+    fn a_lone_site_resumes_after_a_restart_however_far_the_witness_is() {
+        let dir = TestDir::with_lab();
+        let transfer = "transfer --debit 1 --credit 2 --amount 1 --cluster lab.json --timeout";
+        dir.succeed("lab kill b --dir .");
+        dir.succeed(&format!("{transfer} 60"));
+        dir.succeed("lab kill a --dir .");
+        dir.succeed("lab degrade a:witness --delay-ms 600 --dir .");
+        dir.succeed("lab start a --dir .");
+        let (status, report) = dir.spawn(&format!("{transfer} 20")).finish();
+        assert_eq!(status, Some(0), "the site has not resumed: {report}");
+    }
+}

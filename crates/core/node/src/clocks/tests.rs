@@ -905,6 +905,17 @@ mod known_issues {
         Cluster { witness_lead_ms, witness_gained_ms, ..Cluster::left_alone() }.expect(0, None);
     }
 
+    /// The nodes see the same if their own clocks run fast.
+    #[test]
+    #[should_panic(expected = "the time is off by")]
+    fn a_witness_whose_clocks_both_drift_delays_no_lone_site() {
+        let mut cluster = Cluster::left_alone();
+        for ms in (0..3_000).step_by(10) {
+            (cluster.witness_lead_ms, cluster.witness_gained_ms) = (Some(-ms), -ms);
+            cluster.expect(0, None);
+        }
+    }
+
     /// The nodes see the same if every wall clock has stepped ahead, and must then not follow.
     #[test]
     #[should_panic(expected = "the time is off by -")]
