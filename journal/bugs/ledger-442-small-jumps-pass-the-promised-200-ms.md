@@ -1,6 +1,6 @@
 # ledger-442: Small jumps of the clocks passed the promised 200 ms
 
-**Status:** Fixed, unless the witness's clock takes the same step or is not heard.
+**Status:** Fixed, unless the witness's clock takes the same step or is not heard. Times then follow the step, and so do deadlines if it is a step back.
 
 **Found by:** A model acting as a tester, on real processes.
 
@@ -18,4 +18,15 @@ If the witness has had the new time all along, a small step counts at once.
 Right clocks must give a right time, so no rule serves both. [We built the other rule](../experiments/stricter-clocks/README.md), and right clocks then gave times that were 900 ms early for ever.
 `a_small_jump_that_every_clock_takes_never_moves_the_time` is expected to fail.
 
+**Deadlines and holds need not follow.** A node remembers how far it has followed steps forward that another node took too. The time without them stays possible, so a step that is late only by the new time gets `retry`,
+and holds end by the old one, [as in ledger-703](ledger-703-a-slow-report-confirms-wrong-clocks.md). That is right whichever time is true, and new holds go on. The status says so.
+`a_small_jump_that_every_clock_takes_ends_no_hold_and_no_deadline_early` fails without it.
+On real processes, all seven clocks stepped 1 s ahead, and times were 460 ms ahead eight minutes later. Before, 3 of 3 payments were declined with 250 ms left, and holds ended 409 to 443 ms early.
+Now all three got `retry` until their deadlines, and holds ended 34 to 81 ms late.
+
+A node that restarts forgets the doubt, as [it believes the clock that it starts with](ledger-192-wrong-clocks-decide-holds-and-deadlines.md). So does one whose jump other clocks confirm.
+A step back looks like a leap second. The same doubt would then keep timely payments from settling in their last second until an operator acted, which `a_leap_second_on_every_clock_stops_no_hold_and_needs_no_operator` forbids.
+So a late payment can still settle: `a_small_jump_back_that_every_clock_takes_lets_no_deadline_pass` is expected to fail.
+
 **Cost.** After a rightful step forward of all clocks, times are early by that much, less 1 ms each second. If it was 1.1 to 2 s, holds wait for up to 15 minutes, or until two nodes are restarted.
+Until each node has restarted, holds then end later by that step, and a payment that is late by less waits for its decline.

@@ -15,7 +15,7 @@ use super::helpers::{P0, append};
 use super::scripts;
 use crate::clock::{WallClock, ms};
 use crate::failure::check;
-use crate::network::Envelope;
+use crate::network::{Envelope, Link};
 use crate::nodes::*;
 use crate::payment_workload::{owner, party};
 use crate::workload::amount;
@@ -38,6 +38,7 @@ scripts![
     one_sites_wrong_clocks_change_no_steps_outcome: FirstRules,
     steps_that_depend_on_the_time_wait_while_every_clock_has_jumped: FirstRules,
     site_that_starts_alone_with_fast_clocks_expires_no_hold: FirstRules,
+    site_that_starts_fast_beside_a_slow_witness_ends_no_hold_early,
     gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass: FirstRules,
     gateway_that_hears_one_of_the_slow_clocks_lets_no_deadline_pass: FirstRules,
     payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks: FirstRules,
@@ -333,6 +334,40 @@ fn site_that_starts_alone_with_fast_clocks_expires_no_hold(world: &mut World) {
     world.run(ms(1_500));
     let call = follow(world, A1, id, POST);
     expect_outcome(world, call, Settled);
+}
+
+/// The witness's answers fit the fast clocks as well as right ones. By those, the second hold is overdue when the first is ended.
+fn site_that_starts_fast_beside_a_slow_witness_ends_no_hold_early(world: &mut World) {
+    super::degraded::lose_site_b(world);
+    world.begin_payments();
+    world.stop_load();
+    world.wait_about_a_second();
+    let true_time = |world: &World| WallClock::synchronized(0).shows(world.now);
+    let (began, site) = (true_time(world), A & world.setup.nodes);
+    let holds = [15_000, 15_600].map(|lasts_ms| {
+        let expires = ledger::Timestamp(began.0 + lasts_ms);
+        let deadline = Deadline::at(expires).expect("a valid deadline");
+        let step = first_step(world, 0, &[(1, 10)], deadline, 60);
+        let call = send(world, A1, PaymentCall::Begin(step));
+        expect_outcome(world, call, Held);
+        (step.payment.id, expires)
+    });
+    world.kill(site);
+    site.iter().for_each(|node| world.set_wall_clock(node, 900, 100));
+    world.disturb(A, W, Link { detour: ms(1_200), ..Link::default() });
+    world.start(site);
+    world.run(ms(6_000));
+    let call = world.pay(A1);
+    world.expect("a transfer settles", |world| world.is_answered(call));
+    world.expect_reason(A1, "a prompt report");
+    world.require("the holds are not due yet", true_time(world).0 + 2_000 < holds[0].1.0);
+    world.run(ms(holds[0].1.0 - true_time(world).0 - 2_000));
+    for (id, expires) in holds {
+        world.expect("the hold ends", |world| world.steps(id).1.len() == 2);
+        let early_ms = expires.0.saturating_sub(true_time(world).0);
+        check!(early_ms <= 200, "a hold has ended {early_ms} ms early");
+    }
+    site.iter().for_each(|node| world.set_wall_clock(node, 0, 100));
 }
 
 /// The leaders go by site B's time, and a3 has lost sight of that.

@@ -203,6 +203,7 @@ pub(super) enum Cause {
     ClocksJumped,
     LedgerIsAhead,
     ReportsAreSlow,
+    StepWasFollowed,
 }
 
 impl Doubt {
@@ -226,7 +227,7 @@ impl Doubt {
     }
 
     pub fn is_reported(&self) -> bool {
-        self.span.is_disputed()
+        self.span.is_disputed() || self.cause == Cause::StepWasFollowed
     }
 
     /// What the status says that such steps wait for.
@@ -240,7 +241,11 @@ impl Doubt {
                 "the clocks to be set right; most have jumped by {seconds} s, so holds, and steps whose time may have passed, get retry. If they are right, restart two data nodes"
             ),
             Cause::ReportsAreSlow => format!(
-                "a prompt report of another location's clock; they take {seconds} s, so steps whose time is that near get retry"
+                "a prompt report of another location's clock; they take {seconds} s, so steps whose time is that near get retry, and holds end that much later"
+            ),
+            Cause::StepWasFollowed => format!(
+                "a step of the clocks to be undone or confirmed; it may put the time up to {} ms ahead, so steps that are late by less get retry, and holds end that much later. If the clocks are right, restart each data node in turn",
+                self.span.width_ms()
             ),
             Cause::LedgerIsAhead => format!(
                 "the clocks to reach the ledger's time, which is {seconds} s ahead; steps whose time lies in between get retry"

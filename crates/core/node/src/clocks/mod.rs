@@ -215,6 +215,9 @@ impl Clocks {
             is_confirmed: self.is_confirmed,
             heard_at: now,
         };
+        if reading.has_jumped() && self.readings.values().any(Reading::has_jumped) {
+            steady.note_shared_step();
+        }
         if reading.has_jumped()
             && let Some(time) = self.confirmation_of(reading).or_else(|| self.witness_to(reading))
         {
@@ -612,17 +615,33 @@ impl Clocks {
         span.is_disputed().then_some(Doubt { span, cause })
     }
 
-    /// The same, or else a slight doubt that begins at the time for an entry.
+    /// The same, or else a slight doubt that begins at the time for an entry. Either is widened to the times
+    /// that slow reports, or a step that was followed, leave possible.
     pub fn doubt_for_steps(&self, now: Time) -> Option<Doubt> {
-        self.doubt(now).or_else(|| {
-            let (earliest, (estimate, cause)) = (self.entry_time(now)?, self.estimate(now)?);
-            let span = Estimate { earliest, ..estimate };
-            if let Some(slow) = self.only_evidence_for(earliest, now) {
-                let span = span.with(slow.time).with(slow.latest());
-                return Some(Doubt { span, cause: Cause::ReportsAreSlow });
-            }
-            (span.latest > later(earliest, SKEW_MAX_MS)).then_some(Doubt { span, cause })
-        })
+        let dispute = self.doubt(now);
+        let Some(time) = self.entry_time(now) else { return dispute };
+        let (estimate, cause) = self.estimate(now)?;
+        let span = Estimate { earliest: time, ..estimate };
+        let mut doubt =
+            dispute.or((span.latest > later(time, SKEW_MAX_MS)).then_some(Doubt { span, cause }));
+        let mut widen = |earliest, latest, cause| {
+            let span = doubt.map_or(span, |it| it.span).with(earliest).with(latest);
+            doubt = Some(Doubt { span, cause: dispute.map_or(cause, |it| it.cause) });
+        };
+        if let Some(earliest) = self.steady.as_ref().and_then(SteadyClock::time_without_steps) {
+            widen(earliest, time.max(self.ledger_time), Cause::StepWasFollowed);
+        }
+        if let Some(slow) = self.only_evidence_for(time, now) {
+            widen(slow.time, slow.latest(), Cause::ReportsAreSlow);
+        }
+        doubt
+    }
+
+    /// The time by which holds end. It is the entry's time, unless that may be too late by more than is promised.
+    pub fn expiry_time(&self, now: Time) -> Option<Timestamp> {
+        let time = self.entry_time(now)?;
+        let earliest = self.doubt_for_steps(now).map(|it| it.span.earliest);
+        Some(earliest.filter(|&it| later(it, LEAD_MAX_MS) < time).unwrap_or(time))
     }
 
     /// The quickest report from another location that fits this time, if nothing but slow ones speaks for it.

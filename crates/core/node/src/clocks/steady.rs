@@ -3,10 +3,13 @@
 //! One bad time server can step every clock at once, and no comparison between them would show it. Each
 //! node therefore carries the time on from its start with its monotonic clock, and follows its wall clock
 //! only slowly, and only while no other clocks speak against that.
+//!
+//! A small step that the other clocks have taken too may have set them right or wrong, and nothing will ever
+//! show which. It is followed, but the time without it stays possible.
 
 use ledger::Timestamp;
 
-use super::JUMP_MIN;
+use super::{JUMP_MIN, SKEW_MAX_MS};
 use crate::Time;
 
 /// A wall clock that is further than this from its steady clock is not followed. A leap second is.
@@ -19,19 +22,34 @@ pub(super) struct SteadyClock {
     unix_ns: i128,
     /// The two clocks at the last reading.
     last: (Timestamp, Time),
+    /// Whether it has yet to catch up with a step that another clock took too, and what it has gained by such steps.
+    follows_a_step: bool,
+    followed_ns: i128,
 }
 
 impl SteadyClock {
     pub fn new(wall_clock: Timestamp, now: Time) -> Self {
-        Self { unix_ns: ns(wall_clock), last: (wall_clock, now) }
+        let (unix_ns, last) = (ns(wall_clock), (wall_clock, now));
+        Self { unix_ns, last, follows_a_step: false, followed_ns: 0 }
     }
 
     pub fn time(&self) -> Timestamp {
-        Timestamp((self.unix_ns / NS_PER_MS).try_into().unwrap_or(u64::MAX))
+        timestamp(self.unix_ns)
     }
 
+    /// The true time if the steps forward that it has followed were wrong, once that makes a difference.
+    pub fn time_without_steps(&self) -> Option<Timestamp> {
+        (self.followed_ns > i128::from(SKEW_MAX_MS) * NS_PER_MS)
+            .then(|| timestamp(self.unix_ns - self.followed_ns))
+    }
+
+    pub fn note_shared_step(&mut self) {
+        self.follows_a_step = true;
+    }
+
+    /// Takes a time that other clocks have confirmed.
     pub fn set(&mut self, time: Timestamp) {
-        self.unix_ns = ns(time);
+        (self.unix_ns, self.follows_a_step, self.followed_ns) = (ns(time), false, 0);
     }
 
     pub fn advance(&mut self, wall_clock: Timestamp, now: Time, may_follow: bool) {
@@ -44,10 +62,18 @@ impl SteadyClock {
         }
         self.unix_ns += elapsed_ns;
         if may_follow && wall_clock.0.abs_diff(self.time().0) <= STEP_MAX_MS {
-            self.unix_ns +=
-                (ns(wall_clock) - self.unix_ns).clamp(-elapsed_ns / SLEW, elapsed_ns / SLEW);
+            let gain = (ns(wall_clock) - self.unix_ns).clamp(-elapsed_ns / SLEW, elapsed_ns / SLEW);
+            self.unix_ns += gain;
+            if self.follows_a_step {
+                self.followed_ns = (self.followed_ns + gain).max(0);
+            }
         }
+        self.follows_a_step &= wall_clock.0.abs_diff(self.time().0) > 1;
     }
+}
+
+fn timestamp(unix_ns: i128) -> Timestamp {
+    Timestamp((unix_ns / NS_PER_MS).try_into().unwrap_or(u64::MAX))
 }
 
 fn ns(time: Timestamp) -> i128 {

@@ -796,6 +796,74 @@ fn a_site_that_has_heard_only_slow_reports_doubts_every_time_within_their_round_
     assert!(confirmed.nodes.iter().flatten().all(|it| it.doubt_for_steps(confirmed.now).is_none()));
 }
 
+impl Cluster {
+    /// Every node's doubt must reach the true time, and none may end a hold over 200 ms before that.
+    #[track_caller]
+    fn expect_no_early_ending(&mut self) {
+        self.run();
+        let bound = later(self.true_time(), LEAD_MAX_MS + 10);
+        for clocks in self.nodes.iter().flatten() {
+            let time = clocks.expiry_time(self.now).expect("it has a time");
+            assert!(time <= bound, "holds end {} ms early", time.0 - self.true_time().0);
+            let passed = clocks.doubt_for_steps(self.now).map(|it| it.span.earliest);
+            assert!(
+                passed.or(clocks.entry_time(self.now)) <= Some(bound),
+                "a deadline passes early"
+            );
+        }
+    }
+
+    fn doubts(&self) -> Vec<Doubt> {
+        self.nodes.iter().flatten().filter_map(|it| it.doubt_for_steps(self.now)).collect()
+    }
+}
+
+#[test]
+fn a_fast_site_that_has_heard_only_slow_reports_ends_no_hold_and_no_deadline_early() {
+    for lead_ms in [0, 900, 1_400] {
+        let witness_link = Time::from_secs(3);
+        let mut cluster = Cluster { witness_link, ..Cluster::start_alone(lead_ms) };
+        cluster.expect_no_early_ending();
+        // Another doubt must not hide this one.
+        let ahead = later(cluster.true_time(), 60_000);
+        cluster.nodes.iter_mut().flatten().for_each(|it| it.note_ledger_time(ahead));
+        cluster.expect_no_early_ending();
+    }
+}
+
+#[test]
+fn a_small_jump_that_every_clock_takes_ends_no_hold_and_no_deadline_early() {
+    let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::start([0; 6]) };
+    for lead_ms in [900, 1_500] {
+        cluster.leads_ms = [lead_ms; 6];
+        (0..700).for_each(|_| cluster.expect_no_early_ending());
+        // The clocks may be right, so new holds, and steps that are in time by those, must go on.
+        cluster.expect(lead_ms, None);
+        let doubts = cluster.doubts();
+        assert_eq!(doubts.len(), 6);
+        for doubt in doubts {
+            assert!(doubt.is_reported() && doubt.cause == Cause::StepWasFollowed);
+            assert_eq!(doubt.span.latest, later(cluster.true_time(), lead_ms as u64));
+        }
+    }
+    cluster.leads_ms = [0; 6];
+    (0..1_100).for_each(|_| cluster.expect_no_early_ending());
+    assert_eq!(cluster.doubts(), []);
+}
+
+#[test]
+fn one_clock_that_is_corrected_while_its_node_is_cut_off_leaves_no_doubt() {
+    let mut cluster = Cluster::start([0; 6]);
+    cluster.nodes[1..].fill_with(|| None);
+    (cluster.nodes[0], cluster.leads_ms[0]) = (Some(Clocks::new(2)), -900);
+    cluster.run();
+    cluster.leads_ms[0] = 0;
+    (0..700).for_each(|_| cluster.run());
+    cluster.nodes[1..].fill_with(|| Some(Clocks::new(2)));
+    cluster.expect(0, None);
+    assert_eq!(cluster.doubts(), []);
+}
+
 #[test]
 fn slow_reports_do_not_choose_between_the_only_two_prompt_clocks() {
     let mut cluster = Cluster::start([0, -900, 0, 0, 0, 0]);
@@ -940,6 +1008,15 @@ mod known_issues {
         let mut cluster = Cluster::start([0; 6]);
         (cluster.leads_ms, cluster.witness_lead_ms) = ([900; 6], None);
         (0..300).for_each(|_| cluster.expect(0, None));
+    }
+
+    /// The nodes see the same after a leap second, which must leave no doubt for ever.
+    #[test]
+    #[should_panic(expected = "the time is off by -")]
+    fn a_small_jump_back_that_every_clock_takes_lets_no_deadline_pass() {
+        let mut cluster = Cluster::start([0; 6]);
+        (cluster.leads_ms, cluster.witness_lead_ms) = ([-900; 6], None);
+        (0..700).for_each(|_| cluster.expect_no_wrong_outcome());
     }
 
     /// The nodes see the same if only the witness's clock is wrong, and must then serve.
