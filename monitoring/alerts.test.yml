@@ -78,6 +78,26 @@ tests:
               summary: Site b cannot reach the witness, so it could not take over.
               runbook: docs/runbook.md#meridianwitnessunreachable
 
+  - name: it is not enough if that node is cut off from its site
+    interval: 1m
+    input_series:
+      - series: 'meridian_peer_up{node="b1", site="b", peer_site="witness"}'
+        values: 1x5
+      - series: 'meridian_ready_replicas{node="b1", site="b", peer_site="b"}'
+        values: 1x5
+      - series: 'meridian_peer_up{node="b2", site="b", peer_site="witness"}'
+        values: 0x5
+      - series: 'meridian_ready_replicas{node="b2", site="b", peer_site="b"}'
+        values: 2x5
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MeridianWitnessUnreachable
+        exp_alerts:
+          - exp_labels: {severity: page, site: b}
+            exp_annotations:
+              summary: Site b cannot reach the witness, so it could not take over.
+              runbook: docs/runbook.md#meridianwitnessunreachable
+
   - name: half a percent of slow transfers is within the contract, and two are not
     interval: 30s
     input_series:

@@ -31,8 +31,12 @@ groups:
           summary: Site {{ $labels.holder }} serves alone, so new transfers are saved in one site only.
           runbook: docs/runbook.md#meridianonesitealone
 
+      # A node that is cut off from its own site cannot take over for it.
       - alert: MeridianWitnessUnreachable
-        expr: max by (site) (meridian_peer_up{peer_site="witness", site!="witness"}) == 0
+        expr: >-
+          (max by (site) (meridian_peer_up{peer_site="witness", site!="witness"} unless on (node)
+            (meridian_ready_replicas{site="a", peer_site="a"} or meridian_ready_replicas{site="b", peer_site="b"}) < 2)
+            or max by (site) (meridian_peer_up{peer_site="witness", site!="witness"})) == 0
         for: 2m
         labels: {severity: page}
         annotations:
