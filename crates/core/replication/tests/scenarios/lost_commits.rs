@@ -655,9 +655,22 @@ fn revert_the_others_and_go_far_beyond_with(
     commits: usize,
     before_a3_stops: fn(&mut World),
 ) -> World {
+    revert_the_others_and_go_far_beyond_after(0, commits, before_a3_stops)
+}
+
+/// Both histories begin with `shared` more entries.
+fn revert_the_others_and_go_far_beyond_after(
+    shared: usize,
+    commits: usize,
+    before_a3_stops: fn(&mut World),
+) -> World {
     let [mut lost, mut reverted] = [commits, 0].map(|count| {
         let mut world = World::founded_as_in_production();
         world.proposing = false;
+        for _ in 0..shared {
+            world.node(1).propose(GroupId(0), "in both".into());
+            world.run(5 * MS);
+        }
         world.run(300 * MS);
         while !world.node(1).applied_position(GroupId(0)).index.is_multiple_of(4) {
             world.node(1).propose(GroupId(0), "in both".into());
@@ -1390,6 +1403,24 @@ mod known_issues {
         world.machine(8).disk.given_up = true;
         world.compares_archives = true;
         let before = world.machine(3).disk.logs[&GroupId(0)].1.last().cloned();
+        world.start(&[3]);
+        world.run(3 * SECOND);
+        let last = world.machine(3).disk.logs[&GroupId(0)].1.last();
+        assert!(last == before.as_ref(), "a3 has lost its log");
+    }
+
+    /// Without its checkpoint a3 cannot replay its log, so none of its records are confirmed when it fetches.
+    #[test]
+    #[should_panic(expected = "a3 has lost its log")]
+    fn few_lost_commits_are_kept_although_they_follow_a_gap_and_their_node_ran_on_another_disk() {
+        let mut world =
+            revert_the_others_and_go_far_beyond_after(100, 1, |it| grow_the_logs(it, 6));
+        world.compares_archives = true;
+        let disk = &mut world.machine(3).disk;
+        let log = &disk.logs[&GroupId(0)].1;
+        assert!(log[0].index > 2, "there is no gap");
+        let before = log.last().cloned();
+        disk.checkpoints.remove(&GroupId(0));
         world.start(&[3]);
         world.run(3 * SECOND);
         let last = world.machine(3).disk.logs[&GroupId(0)].1.last();

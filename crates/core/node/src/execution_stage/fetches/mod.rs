@@ -34,3 +34,6 @@ impl ExecutionStage {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
