@@ -16,10 +16,13 @@ The manifest records whether any node's status told of a loss. A restore of such
 An earlier backup cannot know of the finding, so a restore also looks at the later backups in the directory, and at its own host's record. `meridian status` writes that when it shows the finding, and `recover` when it announces any loss.
 
 If the ledger has object stores, each data node that knows of the finding also creates `v1/LEDGER/loss` in each, and tries every 10 s until it has. A restore asks the stores of `--succeeds` and `--stores-of`.
-It passes over one that does not answer, because the disaster may have taken that too. The note holds a value that is derived from the cluster's key, so a store can withhold it but not forge it.
+The note holds a value that is derived from the cluster's key, so a store can withhold it but not forge it.
+
+At first the restore passed over a store that did not answer, without a word. Now only *no such object* from every store counts as no loss. After an error or a damaged note, the restore warns, and gives `loss: unknown`.
+It does not refuse, because the disaster may have taken that store too.
 
 ## Why no more is possible
-That leaves a host that never saw the finding, with no later backup, and no store that has the note and answers. Take two histories.
+That leaves a host that never saw the finding, with no later backup, and no store in the cluster file that has the note. Take two histories.
 
 1. The power fails at T. The ledger resumes with a3 on an empty disk, and is backed up. Every node is then destroyed.
 2. The same, but a transfer had settled after T, and the disks had gone back. Just before the end, a3's own disk returns, and the nodes store the finding.
@@ -32,7 +35,9 @@ Until the nodes are gone, the alert on `meridian_transfers_lost` fires, and one 
 
 ## Tests
 `a_restore_announces_the_loss_that_its_backup_followed`, and `a_restore_announces_a_loss_that_was_found_after_its_backup`, which failed without the second part. Both use real processes, as does `a_restore_announces_a_loss_that_only_an_object_store_knows_of`.
+`a_restore_does_not_take_a_silent_object_store_for_one_that_knows_of_no_loss` failed while such a store was passed over.
 `a_restore_announces_a_loss_that_only_the_old_nodes_knew_of` is expected to fail.
 
 ## Cost
 The manifest has one more field in that case, and the same bytes otherwise. `status` may write one small file.
+A restore beside a store that fails gives the members no `resend_since`, so they must check all their transfers.

@@ -109,7 +109,16 @@ pub fn run(
             operator: which.acting_as.unwrap_or_default(),
             origin: if rehearsal { Origin::Rehearsal } else { Origin::Restore },
         };
-        let Restored { cluster, has_made_operator } = checked.restore(destination, progress)?;
+        let Restored { cluster, has_made_operator, unanswered_stores } =
+            checked.restore(destination, progress)?;
+        for fault in &unanswered_stores {
+            remark(format!(
+                "warning: the new cluster announces a loss of unknown age, because an object store may know of \
+                 lost transfers from before the backup. If it can be brought back, do that before you start any \
+                 node, and restore again into a new directory: {fault}"
+            ));
+        }
+        json["unanswered_stores"] = json!(unanswered_stores);
         json["restored"] =
             json!({ "cluster": cluster.file, "id": cluster.id, "nodes": cluster.nodes });
         json["made_operator_key"] = has_made_operator.into();

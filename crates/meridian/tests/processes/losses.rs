@@ -13,6 +13,7 @@ use replication::disk::{Entry, LogWrite};
 use serde_json::{Value, json};
 use store::offline;
 
+use crate::backups::ELSEWHERE;
 use crate::harness::{TestDir, https, until};
 use crate::recovery::{
     ask, await_a_wait_for, await_the_usual_voters, balance, contents, lab, pay, rejoin, start_lab,
@@ -255,10 +256,9 @@ fn find_the_loss_unseen_after_a_backup(dir: &TestDir) {
     });
 }
 
-#[test]
-fn a_restore_announces_a_loss_that_only_an_object_store_knows_of() {
-    let dir = lose_an_invoice_on_all_disks_but_one();
-    let (file, store) = (dir.path().join("lab.json"), dir.path().join("north"));
+/// Gives the stopped lab the folders `north` and `south`.
+fn add_two_stores(dir: &TestDir) {
+    let file = dir.path().join("lab.json");
     let stores = ["north", "south"].map(|name| {
         fs::create_dir(dir.path().join(name)).unwrap();
         json!({"name": name, "folder": dir.path().join(name)})
@@ -266,10 +266,40 @@ fn a_restore_announces_a_loss_that_only_an_object_store_knows_of() {
     let mut cluster: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
     cluster["history"] = json!({"keep_local": "1 GB", "stores": stores});
     fs::write(file, cluster.to_string()).unwrap();
+}
+
+#[test]
+fn a_restore_announces_a_loss_that_only_an_object_store_knows_of() {
+    let dir = lose_an_invoice_on_all_disks_but_one();
+    add_two_stores(&dir);
     find_the_loss_unseen_after_a_backup(&dir);
-    until(|| store.join(format!("v1/{}/loss", dir.cluster().id)).exists());
+    until(|| dir.path().join(format!("north/v1/{}/loss", dir.cluster().id)).exists());
     lab(&dir, &["restore --from backups"]);
     assert_eq!(dir.cluster().predecessor.unwrap().loss, config::Loss::Unknown);
+}
+
+#[test]
+fn a_restore_does_not_take_a_silent_object_store_for_one_that_knows_of_no_loss() {
+    let dir = start_lab(1);
+    assert!(!was_settled(&dir, 1));
+    dir.succeed("backup take --to backups --cluster lab.json");
+    lab(&dir, &["down"]);
+    add_two_stores(&dir);
+    let restore = || {
+        let report = dir.succeed(&format!(
+            "restore --from backups --succeeds lab.json --rehearsal {ELSEWHERE}"
+        ));
+        let cluster = config::Cluster::load(&dir.path().join("new/cluster.json")).unwrap();
+        fs::remove_dir_all(dir.path().join("new")).unwrap();
+        (cluster.predecessor.unwrap().loss, report["unanswered_stores"].to_string())
+    };
+    let (loss, unanswered) = restore();
+    assert!(loss != config::Loss::Unknown, "{unanswered}");
+
+    fs::remove_dir_all(dir.path().join("south")).unwrap();
+    let (loss, unanswered) = restore();
+    assert_eq!(loss, config::Loss::Unknown);
+    assert!(unanswered.contains("south") && !unanswered.contains("north"), "{unanswered}");
 }
 
 #[test]

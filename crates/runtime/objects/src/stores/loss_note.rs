@@ -28,13 +28,21 @@ impl Stores {
         answers.into_iter().collect()
     }
 
-    /// Whether a store that answers has the note.
-    pub fn tell_of_a_loss(&self, ledger: Uuid) -> bool {
+    /// Whether some store has the note. It is `false` only if every store says that it has none. The error
+    /// names the stores that may have it.
+    pub fn tell_of_a_loss(&self, ledger: Uuid) -> Result<bool, Vec<String>> {
         let proof = self.key.proof_of_loss(ledger);
         let notes = self.ask_all(async |backend| {
             let note = backend.get(path(ledger), proof.len() as u64, self.deadlines.bulk);
             self.unless_dead(backend, note).await
         });
-        notes.contains(&Ok(proof))
+        if notes.contains(&Ok(proof)) {
+            return Ok(true);
+        }
+        let faults = notes.into_iter().map(|note| note.err().unwrap_or(Fault::Damaged));
+        let in_doubt = self.backends.iter().zip(faults).filter(|(_, it)| *it != Fault::Missing);
+        let in_doubt =
+            Vec::from_iter(in_doubt.map(|(it, fault)| format!("store {} {fault}", it.name)));
+        if in_doubt.is_empty() { Ok(false) } else { Err(in_doubt) }
     }
 }
