@@ -2,8 +2,9 @@
 
 use config::Cluster;
 use futures_util::future::join_all;
-use hyper::Method;
+use hyper::{Method, StatusCode};
 use serde::de::IgnoredAny;
+use serde_json::{Value, json};
 use service::Caller;
 
 use crate::Endpoint;
@@ -13,6 +14,8 @@ use crate::Endpoint;
 pub enum Subject {
     /// The running cluster.
     Cluster,
+    /// The same without its records in object storage.
+    Disks,
     /// The newest backup.
     Backup,
 }
@@ -25,15 +28,29 @@ pub async fn report_verdict(
     is_sound: bool,
 ) -> Result<(), String> {
     let path = match subject {
-        Subject::Cluster => "/v1/verification/verdict",
+        Subject::Cluster | Subject::Disks => "/v1/verification/verdict",
         Subject::Backup => "/v1/backup/verdict",
     };
-    let body = serde_json::json!({ "run": rand::random::<u32>(), "sound": is_sound }).to_string();
-    let tell = async |node: Endpoint| {
-        let answer = node.call_json::<IgnoredAny>(Method::POST, path, body.clone().into()).await;
-        answer.map(drop).map_err(|failure| format!("{}: {}", node.name, failure.why))
-    };
     let nodes = Endpoint::all(cluster, Caller::Operator).map_err(|it| it.to_string())?;
-    let answers = join_all(nodes.into_iter().map(tell)).await;
-    answers.into_iter().reduce(Result::or).expect("a cluster has nodes")
+    let tell_all = async |body: Value| {
+        let body = body.to_string();
+        let tell = async |node: &Endpoint| {
+            let answer =
+                node.call_json::<IgnoredAny>(Method::POST, path, body.clone().into()).await;
+            answer.map(drop).map_err(|it| (it.status, format!("{}: {}", node.name, it.why)))
+        };
+        join_all(nodes.iter().map(tell)).await
+    };
+    let plain = json!({ "run": rand::random::<u32>(), "sound": is_sound });
+    let mut body = plain.clone();
+    if matches!(subject, Subject::Disks) {
+        body["skipped_old_records"] = true.into();
+    }
+    let (is_plain, mut answers) = (body == plain, tell_all(body).await);
+    // Nodes of earlier releases refuse that field.
+    let is_refused = answers.iter().any(|it| matches!(it, Err((Some(StatusCode::BAD_REQUEST), _))));
+    if !is_plain && is_refused && answers.iter().all(Result::is_err) {
+        answers = tell_all(plain).await;
+    }
+    answers.into_iter().reduce(Result::or).expect("a cluster has nodes").map_err(|(_, why)| why)
 }

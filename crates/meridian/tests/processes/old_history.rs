@@ -1,12 +1,15 @@
 //! Tests a lab whose oldest records have left the disks for its two object stores.
 
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use config::Site;
 use serde_json::{Value, json};
 use service::Caller;
 
 use crate::harness::{TestDir, https, https_once, until};
+use crate::monitoring::{await_failed, get};
 
 const NODES: [&str; 6] = ["a1", "a2", "a3", "b1", "b2", "b3"];
 
@@ -106,42 +109,37 @@ fn old_records_give_the_same_answers_from_object_storage_whatever_happens_to_one
     assert_eq!(old_answers(&dir), answers);
 }
 
-mod known_issues {
-    use std::os::unix::fs::FileExt;
-    use std::time::{Duration, Instant};
-
-    use super::*;
-    use crate::harness::TIMEOUT;
-    use crate::monitoring::{await_failed, get};
-
-    #[test]
-    #[should_panic(expected = "the alert has ended")]
-    fn a_verification_that_reads_no_object_does_not_end_the_alert_for_a_damaged_one() {
-        let dir = TestDir::new();
-        let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json")).finish().0;
-        dir.succeed("lab up --dir . --sample 10 --partitions 1 --keep-local 1MB");
-        let has_left = || NODES.iter().all(|node| !first_segment(&dir, node).exists());
-        for _ in (0..30).take_while(|_| !has_left()) {
-            run("bench --rate 40000 --batch 200 --seconds 4 --accounts 1000");
-        }
-        until(has_left);
-        let name = format!("v1/{}/000/000000000/000000000000", dir.cluster().id);
-        for site in [Site::A, Site::B] {
-            let path = dir.lab().store_folder(site).join(&name);
-            until(|| path.exists());
-            let object = std::fs::File::options().write(true).open(path).unwrap();
-            object.write_all_at(b"damaged", 100_000).unwrap();
-        }
-        assert_eq!(run("verify --wait 60 --mb-per-s 500"), Some(1));
-        await_failed(&dir, "verify", 1);
-
-        run("verify --wait 60 --mb-per-s 500 --old-records none");
-        // The metric lags behind the verdict.
-        let started = Instant::now();
-        while started.elapsed() < TIMEOUT {
-            let ended = "meridian_duty_failed{duty=\"verify\"} 0\n";
-            assert!(!get(&dir, "b2", "/metrics").1.contains(ended), "the alert has ended");
-            std::thread::sleep(Duration::from_millis(200));
-        }
+#[test]
+fn a_verification_that_reads_no_object_does_not_end_the_alert_for_a_damaged_one() {
+    let dir = TestDir::new();
+    let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json")).finish().0;
+    dir.succeed("lab up --dir . --sample 10 --partitions 1 --keep-local 1MB");
+    let has_left = || NODES.iter().all(|node| !first_segment(&dir, node).exists());
+    for _ in (0..30).take_while(|_| !has_left()) {
+        run("bench --rate 40000 --batch 200 --seconds 4 --accounts 1000");
     }
+    until(has_left);
+    let name = format!("v1/{}/000/000000000/000000000000", dir.cluster().id);
+    for site in [Site::A, Site::B] {
+        let path = dir.lab().store_folder(site).join(&name);
+        until(|| path.exists());
+        let object = std::fs::File::options().write(true).open(path).unwrap();
+        object.write_all_at(b"damaged", 100_000).unwrap();
+    }
+    assert_eq!(run("verify --wait 60 --mb-per-s 500"), Some(1));
+    await_failed(&dir, "verify", 1);
+
+    let metric = |metrics: &str, name: &str| {
+        let name = format!("meridian_{name}{{duty=\"verify\"}} ");
+        metrics.lines().find_map(|line| Some(line.strip_prefix(&name)?.to_owned()))
+    };
+    let failed_at = metric(&get(&dir, "b2", "/metrics").1, "last_duty_seconds");
+    // The next verdict must fall into a later second.
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(run("verify --wait 60 --mb-per-s 500 --old-records none"), Some(0));
+    until(|| {
+        let metrics = get(&dir, "b2", "/metrics").1;
+        assert_eq!(metric(&metrics, "duty_failed").as_deref(), Some("1"), "the alert has ended");
+        metric(&metrics, "last_duty_seconds") != failed_at
+    });
 }

@@ -31,6 +31,9 @@ pub(crate) const OF_VERIFY: Verdicts =
 pub(crate) const OF_BACKUP: Verdicts =
     Verdicts { sound: "backup_sound", unsound: "backup_unsound" };
 
+/// How the note of a verification ends if that has left out the records in object storage.
+pub(crate) const WITHOUT_OLD_RECORDS: &str = ", without reading its old records";
+
 const BACKUP_CHECK: &str = "backup_check";
 
 const BETWEEN_READINGS: Duration = Duration::from_secs(2);
@@ -54,9 +57,16 @@ pub(crate) struct Duties {
     backup_ms: Option<u64>,
     verify_ms: Option<u64>,
     backup_check_ms: Option<u64>,
-    /// What the latest of each of the last two found.
+    /// What the latest of each of the last two found. A verification that left out the old records does not
+    /// overrule one that read them.
     verify_failed: bool,
     backup_check_failed: bool,
+    /// Whether the latest verification of any kind failed.
+    #[serde(skip)]
+    latest_verify_failed: bool,
+    /// When the latest that left nothing out was finished, and whether it failed.
+    #[serde(skip)]
+    whole_verify: (u64, bool),
 }
 
 impl Duties {
@@ -87,22 +97,29 @@ impl Duties {
     fn take(&mut self, entry: &AuditEntry) {
         // One node's clock says when it was asked for, and may be ahead. The note may be logged late.
         let at_ms = entry.attribution.at_unix_ms.min(written_ms(entry));
-        let kind = match &entry.action {
+        let (kind, what) = match &entry.action {
             AuditAction::CutOff { .. } => return self.cutoff_ms = self.cutoff_ms.max(at_ms),
-            AuditAction::Noted { kind, .. } => &**kind,
+            AuditAction::Noted { kind, what } => (&**kind, what),
             _ => return,
         };
         if kind == FINISH_BACKUP {
             self.backup_ms = self.backup_ms.max(Some(at_ms));
         }
         for (Verdicts { sound, unsound }, latest, has_failed) in [
-            (OF_VERIFY, &mut self.verify_ms, &mut self.verify_failed),
+            (OF_VERIFY, &mut self.verify_ms, &mut self.latest_verify_failed),
             (OF_BACKUP, &mut self.backup_check_ms, &mut self.backup_check_failed),
         ] {
             if [sound, unsound].contains(&kind) && Some(at_ms) >= *latest {
                 (*latest, *has_failed) = (Some(at_ms), kind == unsound);
             }
         }
+        if [OF_VERIFY.sound, OF_VERIFY.unsound].contains(&kind)
+            && !what.ends_with(WITHOUT_OLD_RECORDS)
+            && at_ms >= self.whole_verify.0
+        {
+            self.whole_verify = (at_ms, kind == OF_VERIFY.unsound);
+        }
+        self.verify_failed = self.latest_verify_failed || self.whole_verify.1;
     }
 
     /// Reads the entries that are new, from the end backwards, until the rest are too old to matter.
@@ -124,6 +141,7 @@ impl Duties {
             };
             if oldest_ms < now_ms.saturating_sub(HORIZON_MS)
                 || self.times().all(|(_, at_ms)| at_ms >= oldest_ms)
+                    && (self.verify_ms.is_none() || self.whole_verify.0 >= oldest_ms)
             {
                 break;
             }
@@ -277,6 +295,7 @@ mod tests {
             backup_ms,
             verify_ms,
             backup_check_ms,
+            whole_verify: (verify * MINUTE_MS, false),
             ..Duties::default()
         }
     }
@@ -333,6 +352,33 @@ mod tests {
             });
         }
         assert_eq!((duties.verify_ms, duties.verify_failed), (Some(20), true));
+    }
+
+    #[test]
+    fn a_verification_without_the_old_records_ends_only_the_alert_of_its_own_kind() {
+        let (Verdicts { sound, unsound }, whole, part) = (OF_VERIFY, "", WITHOUT_OLD_RECORDS);
+        let cases: [(&[(&str, &str)], bool); 5] = [
+            (&[(unsound, whole), (sound, part)], true),
+            (&[(unsound, whole), (sound, part), (sound, whole)], false),
+            (&[(sound, whole), (unsound, part)], true),
+            (&[(sound, whole), (unsound, part), (sound, part)], false),
+            (&[(unsound, part), (sound, whole)], false),
+        ];
+        for (verdicts, has_failed) in cases {
+            let entries =
+                Vec::from_iter((1..).zip(verdicts).map(|(number, &(kind, what))| AuditEntry {
+                    number,
+                    attribution: Attribution { operator: Default::default(), at_unix_ms: number },
+                    action: AuditAction::Noted { kind: kind.into(), what: what.into() },
+                    recorded: None,
+                    approval: None,
+                }));
+            let [mut forwards, mut backwards] = [Duties::default(); 2];
+            entries.iter().for_each(|it| forwards.take(it));
+            entries.iter().rev().for_each(|it| backwards.take(it));
+            assert_eq!((forwards.verify_failed, backwards), (has_failed, forwards), "{verdicts:?}");
+            assert_eq!(forwards.verify_ms, Some(verdicts.len() as u64));
+        }
     }
 
     #[tokio::test(start_paused = true)]

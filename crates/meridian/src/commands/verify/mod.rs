@@ -107,7 +107,12 @@ pub fn run(args: Args) -> Result<Report> {
             let cluster = cluster.load_for(service::Role::Cluster)?;
             let verdict = verify_cluster(&cluster, options)?;
             if verdict.verdict != Conclusion::Incomplete {
-                report_verdict(&cluster, Subject::Cluster, verdict.verdict == Conclusion::Sound)?;
+                let is_sound = verdict.verdict == Conclusion::Sound;
+                // A damaged object leaves the old records unread too, and is no finding of the disks.
+                let is_of_disks = verdict.skipped_old_records
+                    && (is_sound || matches!(args.old_records, OldRecords::None));
+                let subject = if is_of_disks { Subject::Disks } else { Subject::Cluster };
+                report_verdict(&cluster, subject, is_sound)?;
                 shared_ids = fundings::warn_of_shared_ids(&cluster)?;
             }
             verdict

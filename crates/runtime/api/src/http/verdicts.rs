@@ -21,6 +21,10 @@ pub(super) struct VerdictRequest {
     /// A random number, which a repeat keeps.
     run: u32,
     sound: bool,
+    /// Whether a verification has left out records in object storage. Its `sound` then ends no alert that
+    /// one which read them has raised.
+    #[serde(default)]
+    skipped_old_records: bool,
 }
 
 pub(super) async fn of_verification(
@@ -49,8 +53,9 @@ async fn note(
     subject: &str,
 ) -> Response {
     let body = request::body(request, SMALL_BYTES_MAX).await?;
-    let VerdictRequest { run, sound } = request::object(&body)?;
+    let VerdictRequest { run, sound, skipped_old_records } = request::object(&body)?;
+    let scope = if skipped_old_records { duties::WITHOUT_OLD_RECORDS } else { "" };
     let (kind, found) = if sound { (kinds.sound, "sound") } else { (kinds.unsound, "NOT SOUND") };
-    shared.note(&session, kind, run.into(), &format!("find {subject} {found}")).await?;
+    shared.note(&session, kind, run.into(), &format!("find {subject} {found}{scope}")).await?;
     Ok(Json(Accepted {}))
 }
