@@ -65,5 +65,9 @@ In each, what site A and the witness have and hear is the same as in a harmless 
 The first and the last could be made to wait for an operator, but one who has the same evidence could only confirm them. `lone_site_goes_back_beside_a_witness_that_has_missed_everything` is the first, and is expected to fail.
 The test of [replication-2](replication-2-a-quorum-of-empty-disks.md#why-old-disks-can-pass) stands for the others, in which every disk that had the transfer has gone back.
 
-## An unconfirmed lead
-A draft of `site_goes_back_to_before_the_witness_froze` lost commits in 12 of 12 runs. Site B died, the witness then froze and was cut off, and all of site A's disks went back. We take that for fault A, but have not traced it.
+In the first, site B's disks still have the transfer, so it is not only a matter of disks that go back. It is two promised histories, one after the other.
+Until site A's disks go back, both sites see a dead witness, and must serve. From then on, site A and the witness see a power loss beside a dead site, and must serve too.
+Only giving up one of those promises would end it.
+
+## A witness that was frozen
+That case also passed if the witness had not run on, but had been frozen. [replication-900](replication-900-a-frozen-witness-vouched-for-old-disks.md) has the trace and the fix.

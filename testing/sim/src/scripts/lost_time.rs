@@ -30,6 +30,9 @@ scripts![
     every_machine_is_frozen_while_another_is_dead,
     only_site_and_the_witness_wake_one_after_another,
     site_goes_back_to_before_the_witness_froze,
+    lone_site_goes_back_beside_a_witness_that_was_frozen_meanwhile,
+    lone_site_goes_back_after_the_frozen_witness_has_heard_from_it,
+    lone_site_loses_power_after_the_frozen_witness_has_heard_from_it,
     site_is_frozen_while_the_witness_is_dead,
     short_stalls_during_a_cut_do_not_add_up,
     wrong_clock_keeps_no_node_from_rejoining,
@@ -224,10 +227,73 @@ fn site_goes_back_to_before_the_witness_froze(world: &mut World) {
     world.start(A);
     world.expect_refusal_at(A);
     world.expect_reason(A1, "site b to say what it has");
-    for node in site_a.iter() {
+    start_both_sites_on_their_newest_disks(world);
+}
+
+fn start_both_sites_on_their_newest_disks(world: &mut World) {
+    for node in (A & world.setup.nodes).iter() {
         world.swap_disk(node, BadDisk::Earlier(world.machine(node).volumes.len() - 1));
     }
     world.start(DATA);
+    world.expect_service();
+}
+
+/// Site B is down as the witness freezes, so the freeze does not count as a crash. Returns 2 s before it ends.
+fn settle_beside_site_b_while_the_witness_is_frozen(world: &mut World) {
+    lose_site_b(world);
+    world.stop_load();
+    world.wait(300..=400);
+    let two_seconds_left = world.now + ms(3000);
+    world.pause(W, ms(5000));
+    // No packet waits for it to wake.
+    world.cut(W, DATA);
+    world.back_up();
+    world.start(B);
+    world.pay_until_settled(A1);
+    world.run(two_seconds_left.saturating_sub(world.now));
+    world.kill(B);
+}
+
+fn put_site_a_back(world: &mut World) {
+    world.kill(A);
+    (A & world.setup.nodes).iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
+}
+
+/// Site B's disks have the transfer. Site A starts before the witness wakes in some seeds, and after that in others.
+fn lone_site_goes_back_beside_a_witness_that_was_frozen_meanwhile(world: &mut World) {
+    settle_beside_site_b_while_the_witness_is_frozen(world);
+    put_site_a_back(world);
+    world.wait(1000..=3000);
+    world.reconnect(W, DATA);
+    world.start(A);
+    world.run(ms(1200));
+    world.expect_refusal_at(A);
+    world.expect_reason(A1, "site b to say what it has");
+    start_both_sites_on_their_newest_disks(world);
+}
+
+fn wake_the_witness_beside_site_a(world: &mut World) {
+    settle_beside_site_b_while_the_witness_is_frozen(world);
+    world.reconnect(W, DATA);
+    world.run(ms(2500));
+    world.expect_service_at(A1);
+}
+
+fn lone_site_goes_back_after_the_frozen_witness_has_heard_from_it(world: &mut World) {
+    wake_the_witness_beside_site_a(world);
+    put_site_a_back(world);
+    world.wait(200..=300);
+    world.start(A);
+    world.expect_refusal_at(A);
+    start_both_sites_on_their_newest_disks(world);
+}
+
+/// An earlier freeze must not make it wait for the dead site.
+fn lone_site_loses_power_after_the_frozen_witness_has_heard_from_it(world: &mut World) {
+    wake_the_witness_beside_site_a(world);
+    world.kill(A);
+    world.wait(200..=300);
+    world.start(A);
     world.expect_service();
 }
 

@@ -1,0 +1,41 @@
+# replication-900: A witness that froze while a site was down vouched for the other site's old disks
+
+**Status:** Fixed. A witness that is only cut off is the open case of [replication-61](replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md#why-those-three-stay).
+
+**Found by:** A model, in a draft of a simulator script. It took the loss for fault A. Another model traced it, and repeated it on real processes.
+
+## How it showed
+This is seed 0 of the draft, for partition 0. `lone_site_goes_back_beside_a_witness_that_was_frozen_meanwhile` has the same steps with other delays.
+
+| At | Event |
+|---|---|
+| 1,110 ms | Site B is dead. Site A holds the grant, and a1, a2 and a3 are the only voters |
+| 1,530 ms | The witness freezes for 4 s, and what is sent to it is dropped. Site A's disks are copied, with logs that end at 134. Site B starts |
+| 1,582 ms | A transfer settles, by contact with site B. That site has no votes, but stores the entries |
+| 3,082 ms | Both sites are killed, and site A gets the copies. Entry 147 has committed |
+| 5,530 ms | The witness wakes. It logs no `lost_time` |
+| 7,082 ms | Site A starts, and its poll ends 152 ms later with the floor 134 |
+| 7,299 ms | a1 leads without entry 147 |
+
+On a lab, the same ID then settled a second time, with another time.
+
+So not every disk that had the transfer went back, and a running node had evidence: the witness's clock had jumped. The manual says that such a freeze counts as a restart, after which site A waits for site B.
+
+## Cause
+A jump of its own clock makes a process begin again only if every node was in contact, and site B was not. A peer's clock shows lost time only against a round trip with the same process, and those had all ended.
+The witness therefore kept the statuses that site B had sent before its first death, and `heard_commit` counted them as that site's answer.
+
+`site_goes_back_to_before_the_witness_froze` passed because site B was only cut off from site A there, so the witness began again.
+
+## Fix
+After any jump of over a second, the witness reports no `heard_commit` until a replica that has rejoined, or else every replica, has echoed a later heartbeat. Site A's poll then waits for site B, as it does after a restart of the witness.
+
+We did not make the witness begin again. It would then poll the voters, and a pause of all the running machines would wait for a dead one.
+
+## Tests
+- `lone_site_goes_back_beside_a_witness_that_was_frozen_meanwhile` demands the wait and its reason.
+- `lone_site_goes_back_after_the_frozen_witness_has_heard_from_it` shows that ending the doubt loses nothing.
+- `lone_site_loses_power_after_the_frozen_witness_has_heard_from_it` shows that an earlier freeze causes no wait.
+
+## Cost
+If one site is dead, and the witness freezes for over a second while the other is down or starting, the ledger waits for the dead site or for `meridian recover`. No format or message changes.
