@@ -1041,6 +1041,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-557](bugs/storage-557-an-earlier-verify-blamed-upgraded-nodes.md) | During an upgrade, the earlier `verify` called upgraded nodes wrong | Fixed |
 | [storage-571](bugs/storage-571-a-move-waited-for-a-verification.md) | A replica's move waited for a running verification | Fixed |
 | [storage-572](bugs/storage-572-a-restarted-idle-site-kept-old-segments.md) | A restarted site deleted no old segments while it was idle | Fixed |
+| [storage-901](bugs/storage-901-a-fetch-overtook-records-in-the-middle-of-an-epoch.md) | A fetch overtook the last records of a replay that had stopped in the middle of an epoch | Fixed |
 
 ## How to read an entry
 

@@ -130,6 +130,13 @@ impl NewRecords {
         digest
     }
 
+    /// Takes the records of the finished epochs, and leaves those of one that is half executed.
+    pub fn take_sealed(&mut self) -> Option<ArchiveBatch> {
+        let len = mem::take(&mut self.sealed_len);
+        self.len -= len;
+        (len > 0).then(|| self.batch.take_before(ArchiveOffset(self.batch.start.0 + len as u64)))
+    }
+
     /// It must be called between two epochs.
     pub fn take(&mut self) -> Option<ArchiveBatch> {
         assert_eq!(self.sealed_len, self.len, "an epoch is half executed");
@@ -204,5 +211,23 @@ mod tests {
         }
         assert_eq!(digest, ArchiveDigest::default().after(&derived.bytes));
         assert!(new.take() == Some(derived));
+    }
+
+    #[test]
+    fn records_that_are_taken_in_the_middle_of_an_epoch_are_neither_lost_nor_doubled() {
+        let push = |new: &mut NewRecords, derived: &mut ArchiveBatch, id| {
+            let (transfer, time) = (Transfer::reservation(TransferId(id)), Timestamp(1));
+            let decision = Decision { transfer, outcome: Outcome::Settled, time };
+            assert_eq!(new.push_decision(&decision), derived.push(&Record::Decided(decision)));
+        };
+        let start = ArchiveOffset(7);
+        let (mut new, mut finished) = (NewRecords::at(start), ArchiveBatch::at(start));
+        (1..4).for_each(|id| push(&mut new, &mut finished, id));
+        let (digest, mut running) = (new.seal(Default::default()), ArchiveBatch::at(new.end()));
+        (4..6).for_each(|id| push(&mut new, &mut running, id));
+        assert_eq!([(); 2].map(|()| new.take_sealed()), [Some(finished), None]);
+        (6..900).for_each(|id| push(&mut new, &mut running, id));
+        assert_eq!(new.seal(digest), digest.after(&running.bytes));
+        assert_eq!(new.take(), Some(running));
     }
 }

@@ -202,10 +202,12 @@ impl Replica {
     }
 
     /// Sends the disk the stable records of a replay. They may share a batch with an epoch that this log never makes
-    /// stable.
+    /// stable, and the replica may be stuck in the middle of a later one.
     pub fn store_replayed(&mut self, outbox: &mut Outbox) -> Replayed {
         if self.executor.is_between_epochs() {
             self.take_records();
+        } else if let Some(records) = self.executor.partition_mut().take_finished_records() {
+            self.storage.unstable.push_back((self.ledger().epoch(), Output::Records(records)));
         }
         self.release_stable(outbox);
         self.submit_stable_part(outbox);

@@ -175,3 +175,23 @@ fn a_fetch_waits_for_a_replay_that_is_under_way() {
     let replayed = (0..EPOCHS).find_map(|_| stage.poll()).expect("it fetches");
     assert_eq!(replayed.archive_end, history.stable_ends[EPOCHS - 1]);
 }
+
+/// The other partition's replica is on another machine, and sends no more than its requests for the last epoch.
+#[test]
+fn a_fetch_follows_the_stable_records_although_the_replay_ends_in_the_middle_of_an_epoch() {
+    let (history, mut stage) = (History::new(), Stage::new());
+    stage.take(history.entries(PARTITION, 0..EPOCHS), true);
+    stage.poll();
+    let window = Tuning::default().dedup_window;
+    let mut other = Executor::new(Partition::with_dedup_window(OTHER, placement(), window));
+    history.logs[1].iter().for_each(|entry| other.commit(entry.clone()).unwrap());
+    while other.advance(&mut Vec::new()).unwrap() != Advance::Blocked {}
+    let step = stage.executor(PARTITION).awaited(OTHER).unwrap();
+    let requests = other.message(PARTITION, step).unwrap().clone();
+    stage.executor(PARTITION).receive(OTHER, step, requests);
+
+    stage.take(fetch(), true);
+    let replayed = stage.poll().expect("it fetches");
+    assert!(!stage.executor(PARTITION).is_between_epochs());
+    assert_eq!(replayed.archive_end, history.stable_ends[EPOCHS - 1]);
+}
