@@ -1,6 +1,6 @@
 # promises-840: The simulator took a recovery's last whole copy away
 
-**Status:** Fixed. The fault was the simulator's. In the product, only one message changed. What was [also seen](#also-seen) is open, as [operations-891](operations-891-a-repeated-recovery-starts-without-the-old-history.md).
+**Status:** Fixed. The fault was the simulator's. In the product, only one message changed. What was [also seen](#also-seen) is [operations-891](operations-891-a-repeated-recovery-starts-without-the-old-history.md).
 
 **Found by:** The simulator, with seed 55001359 at `4702c5b8`.
 

@@ -32,7 +32,9 @@ use replication::{GroupId, Location, Machine};
 use uuid::Uuid;
 
 use crate::doubt::{Said, binding_answers};
-use crate::plan::{check_damaged_plans, check_ledgers, check_numbers_of_witness};
+use crate::plan::{
+    check_damaged_plans, check_ledgers, check_numbers_of_witness, lacks_old_history,
+};
 use crate::{Folder, Folders, Plan, Refusal, Risk, Roster, Step};
 
 /// The operator and the surviving machines, as a recovery sees them.
@@ -248,7 +250,8 @@ fn has_run(plan: &Plan, folders: &Folders) -> bool {
     converted.flat_map(|folder| folder.disk.logs.values()).any(|log| log.term > plan.start.term)
 }
 
-/// Whether the plan's survivors are all converted, and one of them still has each log that it kept.
+/// Whether the plan's survivors are all converted, and one of them still has each log that it kept,
+/// and one each partition's old history.
 ///
 /// An earlier or a later witness than the plan's is not one of its survivors, although it has the
 /// same name. The plan's topology would shut it out, so only a second recovery helps.
@@ -266,6 +269,7 @@ fn can_serve(plan: &Plan, roster: &Roster, folders: &Folders) -> bool {
         && folders.values().all(|folder| folder.ledger == Some(plan.ledger) && !folder.sealed)
         && !roster.machines.iter().any(is_other_witness)
         && topology.groups().all(is_kept)
+        && !lacks_old_history(roster, folders)
 }
 
 /// Converts those of the plan's survivors that are still at hand, and returns all the folders

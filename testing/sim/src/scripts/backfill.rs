@@ -31,6 +31,7 @@ scripts![
     recovery_keeps_a_copy_whose_gap_a_survivors_log_reaches,
     recovery_is_refused_if_no_survivor_has_the_old_history,
     interrupted_recovery_needs_the_last_disk_with_the_old_history,
+    repeated_recovery_does_not_start_without_the_old_history,
 ];
 
 /// Settles a transfer, and then so many more that no log or dedup window has it.
@@ -243,8 +244,8 @@ fn recovery_is_refused_if_no_survivor_has_the_old_history(world: &mut World) {
     let_backfill_go_on(world);
 }
 
-/// b2 has the log, but not the old history. So the random faults must leave b1 its disk.
-fn interrupted_recovery_needs_the_last_disk_with_the_old_history(world: &mut World) {
+/// b2 has the log, but not the old history. So the random faults must leave b1 its disk. Returns that volume.
+fn interrupt_a_recovery_and_take_the_old_history_away(world: &mut World) -> usize {
     make_history(world);
     wipe_and_catch_up(world, B2);
     world.kill(A);
@@ -260,7 +261,24 @@ fn interrupted_recovery_needs_the_last_disk_with_the_old_history(world: &mut Wor
     check!(!world.can_spare_survivors_disk(B1.id()), "b2 counts as a whole copy");
 
     world.swap_disk(B1.id(), BadDisk::Empty);
-    let volume = world.machine(B1.id()).volumes.len() - 1;
+    world.machine(B1.id()).volumes.len() - 1
+}
+
+/// The survivors are exactly those of the stored plan.
+fn repeated_recovery_does_not_start_without_the_old_history(world: &mut World) {
+    let volume = interrupt_a_recovery_and_take_the_old_history_away(world);
+    let answer = attempt(world, A).map(|_| "a start");
+    check!(matches!(answer, Err(Failed::Refused(Refusal::NoCopy(_)))), "it ends in {answer:?}");
+
+    world.swap_disk(B1.id(), BadDisk::Earlier(volume));
+    let_backfill_go_on(world);
+    recover(world, A);
+    world.expect_service_at(B1);
+    check!(!has_given_up_commits(world), "commits are given up");
+}
+
+fn interrupted_recovery_needs_the_last_disk_with_the_old_history(world: &mut World) {
+    let volume = interrupt_a_recovery_and_take_the_old_history_away(world);
     world.rejoin(A);
     let answer = attempt(world, Nodes::default());
     check!(matches!(answer, Err(Failed::Refused(Refusal::NoCopy(_)))), "it ends in {answer:?}");
