@@ -18,7 +18,8 @@ An earlier backup cannot know of the finding, so a restore also looks at the lat
 If the ledger has object stores, each data node that knows of the finding also creates `v1/LEDGER/loss` in each, and tries every 10 s until it has. A restore asks the stores of `--succeeds` and `--stores-of`.
 The note holds a value that is derived from the cluster's key, so a store can withhold it but not forge it.
 
-At first the restore passed over a store that did not answer, without a word. Now only *no such object* from every store counts as no loss. After an error or a damaged note, the restore warns, and gives `loss: unknown`.
+At first the restore passed over a store that did not answer, without a word. A model acting as a tester found that it asked no store at all if one's credentials were missing.
+Now only *no such object* from every store counts as no loss. After an error or a damaged note, the restore warns, and gives `loss: unknown`.
 It does not refuse, because the disaster may have taken that store too.
 
 ## Why no more is possible
