@@ -612,9 +612,18 @@ impl House {
         }
     }
 
+    fn cut_site_b_from_the_witness(&self) {
+        self.lab(&["cut b:witness"]);
+        ["b1", "b2", "b3"].into_iter().for_each(|it| self.until_seen_by(it, "witness", false));
+    }
+
     fn until_a1_sees(&self, node: &str, is_up: bool) {
+        self.until_seen_by("a1", node, is_up);
+    }
+
+    fn until_seen_by(&self, viewer: &str, node: &str, is_up: bool) {
         until(|| {
-            let status = self.https("alice", "a1", "GET /v1/status", Value::Null).1;
+            let status = self.https("alice", viewer, "GET /v1/status", Value::Null).1;
             status["nodes"]
                 .as_array()
                 .unwrap()
@@ -1021,6 +1030,14 @@ fn a_node_that_was_down_when_the_rule_was_turned_on_demands_a_second_operator_as
 }
 
 #[test]
+fn the_command_revokes_no_needed_node_while_the_other_site_cannot_reach_the_witness() {
+    let house = House::start();
+    house.cut_site_b_from_the_witness();
+    assert_eq!(house.no("certs revoke --node a1 --node a2")["reason"], "order_refused");
+    house.revokes_alone("--node b3");
+}
+
+#[test]
 fn no_vote_of_a_revoked_key_counts_and_its_replacement_votes_anew() {
     let house = House::start();
     house.yes("approvals on --as alice");
@@ -1068,6 +1085,21 @@ mod known_issues {
             house.0.spawn(&format!("{words} --timeout 60 --cluster lab.json")).finish().0 == Some(0)
         };
         assert!(!(3..=8).all(suspend), "one operator has stopped every payment");
+    }
+
+    /// See journal/bugs/security-912-a-revocation-relied-on-a-cut-off-site.md. A busy node may refuse
+    /// for a while, because it takes another for dead.
+    #[test]
+    #[should_panic(expected = "the revocation has stopped the ledger")]
+    fn a_node_revokes_no_needed_node_while_the_other_site_cannot_reach_the_witness() {
+        let house = House::start();
+        house.cut_site_b_from_the_witness();
+        let revoke = json!({ "revoke": (["a1", "a2"].map(|it| house.key_of(it))) });
+        for _ in 0..60 {
+            let status = house.https("alice", "a3", "POST /v1/policy", revoke.clone()).0;
+            assert_ne!(status, 200, "the revocation has stopped the ledger");
+            std::thread::sleep(Duration::from_secs(1));
+        }
     }
 
     /// See journal/bugs/security-887-a-far-witness-holds-up-a-revocation.md. The witness's answer takes

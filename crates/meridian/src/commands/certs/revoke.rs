@@ -5,8 +5,12 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use clap::ArgGroup;
 use client::CertificateSurvey;
-use config::{Certificate, Cluster, Identity, Policy, Serial, could_serve_without};
+use config::{
+    Certificate, Cluster, Identity, Policy, Serial, Site, could_serve_after_evicting,
+    could_serve_without,
+};
 use serde_json::json;
+use service::{Caller, NodeStatus};
 
 use super::Holders;
 use super::issue::newest_of;
@@ -181,6 +185,29 @@ fn reason_to_wait(
     ))
 }
 
+/// The best view does not show that the other site cannot reach the witness, and so could not take over.
+fn could_spare(cluster: &Cluster, shut_out: &[String]) -> Result<bool> {
+    let status = require_status(cluster)?;
+    let is_witness = |it: &&NodeStatus| it.site == Site::Witness.name();
+    let witness = status.nodes.iter().filter(is_witness).map(|it| it.name.clone());
+    let with_witness = Vec::from_iter(shut_out.iter().cloned().chain(witness));
+    for site in [Site::A, Site::B] {
+        let may_need_its_link = !could_serve_without(&status, &with_witness)
+            && !could_serve_after_evicting(site, &status, shut_out);
+        if may_need_its_link {
+            // The site is asked by itself, or the other's quicker answers would end the wait.
+            let nodes = cluster.nodes.iter().filter(|it| it.site == site).cloned().collect();
+            let views =
+                block_on(client::views(&Cluster { nodes, ..cluster.clone() }, Caller::Operator))??;
+            let mut seen = views.iter().flat_map(|it| &it.nodes).filter(is_witness);
+            if !views.is_empty() && seen.all(|it| !it.up) {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(could_serve_without(&status, shut_out))
+}
+
 /// A node that does not answer may be using any certificate that was issued to it.
 fn reason_to_refuse(
     cluster: &Cluster,
@@ -202,7 +229,7 @@ fn reason_to_refuse(
     };
     let names = cluster.nodes.iter().map(|node| node.name.clone());
     let shut_out: Vec<_> = names.filter(is_shut_out).collect();
-    if shut_out.is_empty() || could_serve_without(&require_status(cluster)?, &shut_out) {
+    if shut_out.is_empty() || could_spare(cluster, &shut_out)? {
         return Ok(None);
     }
     Ok(Some(format!(
