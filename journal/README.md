@@ -391,6 +391,7 @@ These patches are not part of the product.
 - [Refusing account numbers that a comma may have split](experiments/split-account-numbers/refuse.patch)
 - [Drills that wait for transfers, and not for time](experiments/starved-drills/wait-for-transfers.patch)
 - [Other rules for the clocks](experiments/stricter-clocks/README.md)
+- [Less power for one operator](experiments/one-operator/README.md)
 
 ## Bugs
 

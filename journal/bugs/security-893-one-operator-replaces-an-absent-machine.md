@@ -1,6 +1,6 @@
 # security-893: One operator can replace a briefly absent machine for good
 
-**Status:** Open. No fix was tried.
+**Status:** Open. [An attempt](../experiments/one-operator/README.md) failed.
 
 **Found by:** A model. [The manual](../../docs/security.md) warns of it.
 
@@ -8,4 +8,7 @@
 
 **Cause.** One operator may replace a dead machine, and a node cannot tell that from one which is about to return.
 
-**Test.** None is expected to fail. `one_operator_can_replace_dead_machines_and_a_replacement_that_never_ran` replaces machines as soon as they are seen to be down.
+**The attempt** demanded a second operator for every replacement. That takes away what the manual promises, and two tests demand: that one operator can replace a dead machine.
+A waiting time was not built. It would delay each true replacement as long, and the same operator may already revoke one running node's key.
+
+**Test.** `one_operator_cannot_replace_a_machine_that_is_down_for_a_moment` is expected to fail.
