@@ -10,9 +10,10 @@
 
 **Fix.** Against a ledger that a restore has passed over, a revocation counts only if its stamp is no earlier than that ledger, whose time is in the key's generation.
 A recovery knows what was abandoned, and still compares no clocks. Nor does a node that meets the key of a later ledger. A node tells a restore from a recovery by the range that revoked every former node.
+A tester then found that a restore gave its own time to the revocations that it repeats from `issued/`. Each record now holds its time. One of an earlier release has none, and so still counts.
 The manual also copies the cluster file to the vault after each recovery and restore.
 
 **Cost.** The restore's inputs are the same whether that ledger served or not, except for the times. So if a clock was wrong by more than the time between the revocation and that ledger, it judges wrongly.
 It then refuses a valid key, which a rotation ends, or admits an abandoned one, as `4702c5b8` always did ([security-463](security-463-keys-of-an-abandoned-restore.md)).
 
-**Test.** `a_restore_from_an_old_file_keeps_the_keys_of_a_ledger_that_served_in_between`.
+**Tests.** `a_restore_from_an_old_file_keeps_the_keys_of_a_ledger_that_served_in_between` and `a_revocation_that_a_restore_repeats_keeps_its_time_unless_its_record_has_none`.

@@ -74,12 +74,31 @@ impl Cluster {
         self.record_revocations(revoked.into_iter().filter(|it| it.is_range()))
     }
 
+    /// Each record holds the time at which it was made, in Unix milliseconds. Those of earlier releases are empty.
     pub fn record_revocations(
         &self,
         revoked: impl IntoIterator<Item = Serial>,
     ) -> Result<(), Error> {
         let files = revoked.into_iter().map(|it| self.issued_file(it).with_extension(REVOKED));
-        files.filter(|it| !it.exists()).try_for_each(|it| replace(&it, "", PUBLIC))
+        let now = std::time::UNIX_EPOCH.elapsed().map(|it| it.as_millis().to_string());
+        let now = now.unwrap_or_default();
+        files.filter(|it| !it.exists()).try_for_each(|it| replace(&it, &now, PUBLIC))
+    }
+
+    /// Adds the recorded revocations that a backup's policy lacks. A caller's revocation by name keeps the time of
+    /// its record, by which [`crate::Policy::has_missed_by_name`] judges.
+    pub fn repeat_revocations(
+        &self,
+        policy: &mut crate::Policy,
+        stamp: crate::Stamp,
+    ) -> Result<(), Error> {
+        for serial in self.recorded_revocations()? {
+            let record = fs::read_to_string(self.issued_file(serial).with_extension(REVOKED));
+            let recorded = record.ok().filter(|_| serial.is_range_of_caller());
+            let at_ms = recorded.and_then(|it| it.parse().ok()).unwrap_or(stamp.at_ms);
+            policy.revoked.entry(serial).or_insert(crate::Stamp { at_ms, ..stamp });
+        }
+        Ok(())
     }
 
     /// The certificates and ranges that this host knows to be revoked.
