@@ -668,6 +668,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [membership-35](bugs/membership-35-a-repeated-replacement-revokes-a-later-one.md) | A finished replacement that was run again revoked the certificate of a later one | Fixed |
 | [membership-37](bugs/membership-37-two-hosts-replace-one-machine-at-once.md) | Two admin hosts that replace one machine at once both succeed, and one revokes the other's certificate | Fixed |
 | [membership-762](bugs/membership-762-a-removal-under-way-was-refused.md) | `machines remove` reported a refusal while its removal was under way | Fixed |
+| [membership-932](bugs/membership-932-a-cut-off-node-confirmed-an-add.md) | A node that was cut off confirmed an add that had not been made | Fixed |
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
 | [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
 | [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |

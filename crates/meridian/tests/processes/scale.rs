@@ -76,3 +76,19 @@ fn a_machine_without_a_replica_decides_an_ordered_batch_in_one_round() {
         });
     }
 }
+
+/// It cannot know whether the machine has been removed meanwhile.
+#[test]
+fn a_node_that_is_cut_off_confirms_no_add() {
+    let dir = TestDir::with_lab();
+    let address = || TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let add =
+        json!({ "action": "add", "name": "b4", "site": "b", "api": address(), "peer": address() });
+    let (cluster, add) = (dir.cluster(), add.to_string());
+    let ask = |node| https_once(&cluster, Caller::Operator, node, "POST /v1/machines", &add);
+    let confirms = |node| ask(node).is_ok_and(|(status, _)| status == 200);
+    until(|| ["a1", "a2", "a3", "b1", "b2", "b3"].into_iter().any(confirms));
+    until(|| confirms("a3"));
+    dir.succeed("lab cut a3:all --dir .");
+    until(|| ask("a3").is_ok_and(|(_, body)| body.contains("no_quorum")));
+}
