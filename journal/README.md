@@ -510,6 +510,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-923](bugs/clients-923-step-3-dropped-a-rightful-second-payment.md) | Step 3 used up the payment that followed a return or a partial post | Fixed |
 | [clients-924](bugs/clients-924-more-advised-repeats-were-refused.md) | After a loss, three more commands refused the repeat that they had advised | Partly fixed |
 | [clients-925](bugs/clients-925-a-return-of-a-lost-post-was-not-used-up.md) | Step 3 did not use up a return whose post was lost | Fixed |
+| [clients-950](bugs/clients-950-step-3-spared-a-transfer-that-was-given-up.md) | Across two changes of ledger, step 3 spared a transfer that had been given up | Fixed |
+| [clients-951](bugs/clients-951-step-4-paid-anew-too-little-and-too-much.md) | Step 4 did not pay an expired hold anew, and let a returned payment be paid twice | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |

@@ -9,6 +9,7 @@
 **Cause.** The step did not say that a payment which had settled is no failed attempt.
 
 **Fix.** It does, and leaves both payments for step 4.
+Its first wording caused [clients-950](clients-950-step-3-spared-a-transfer-that-was-given-up.md).
 
 **Test.** `a_hold_that_was_posted_in_part_and_the_payment_of_its_rest_are_both_resent`.
 

@@ -10,6 +10,7 @@
 
 **Fix.** It is put off in both cases, until step 4. So two banks no longer wait for each other in step 3 either.
 The tester also read step 4's "or pay anew then" as leave to skip a resend. The step now allows a new ID only once the resent transfer is declined.
+[clients-951](clients-951-step-4-paid-anew-too-little-and-too-much.md) corrects that rule.
 
 **Test.** `a_return_whose_post_was_lost_is_used_up_once_that_has_been_resent`.
 

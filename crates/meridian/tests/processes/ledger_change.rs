@@ -100,13 +100,17 @@ impl Banks {
         self.0.succeed(TAKE);
         meanwhile();
         self.expect_paid_once();
-        self.0.succeed("lab restore --from backups --dir .");
+        self.restore();
         let cluster = self.0.cluster();
         let stream = https_stream(&cluster, member(PAYER), "a1", "GET /livez", &header, "");
         let response = io::read_to_string(stream.unwrap()).unwrap();
         let refusal: Value =
             serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
         refusal["resend_since"].as_str().unwrap().to_owned()
+    }
+
+    fn restore(&self) {
+        self.0.succeed("lab restore --from backups --dir .");
     }
 
     #[track_caller]
@@ -203,7 +207,7 @@ fn a_hold_that_was_posted_in_part_and_the_payment_of_its_rest_are_both_resent() 
         banks.send(&rest);
     };
     banks.lose(pay);
-    the_manual_says("One that your books have as settled is never among them");
+    the_manual_says("is not replaced merely because it was returned or posted only in part");
     pay();
     banks.expect_paid_once();
 }
@@ -256,5 +260,55 @@ fn a_return_whose_post_was_lost_is_used_up_once_that_has_been_resent() {
     banks.give_back(&hold, 2, "5");
 
     banks.give_back(&hold, 1, "5");
+    banks.expect_paid_once();
+}
+
+#[test]
+fn a_settled_transfer_that_was_paid_anew_after_one_change_is_used_up_after_the_next() {
+    let (banks, first, anew) = (Banks(three_banks()), attempt(), attempt());
+    banks.lose(|| assert_eq!(banks.send(&first), "settled"));
+    banks.block();
+    assert_eq!(banks.send(&first), "declined");
+    banks.unblock();
+    the_manual_says("record that you have given it up, even if your books have it as settled");
+    assert_eq!(banks.send(&anew), "settled");
+
+    banks.restore();
+    assert_eq!(banks.use_up(&first), "declined");
+    banks.send(&anew);
+
+    banks.send(&first);
+    banks.expect_paid_once();
+}
+
+/// The payee voids the hold here. One that expires during the outage answers in the same way.
+#[test]
+fn a_hold_that_ends_before_its_lost_post_is_resent_is_paid_anew() {
+    let (banks, hold) = (Banks(three_banks()), hold());
+    assert_eq!(banks.send(&hold), "held");
+    banks.lose(|| assert_eq!(banks.end(&hold, "post"), "settled"));
+    assert_eq!(banks.end(&hold, "void"), "voided");
+    assert_eq!([banks.send(&hold), banks.state_of(&hold)], ["held", "voided"]);
+    the_manual_says("or its lookup's `state` is `declined`, `voided` or `expired`");
+    banks.send(&attempt());
+
+    banks.end(&hold, "post");
+    banks.expect_paid_once();
+}
+
+#[test]
+fn a_returned_payment_whose_resend_is_declined_is_not_paid_anew_beside_its_successor() {
+    let (banks, returned, successor) = (Banks(three_banks()), attempt(), attempt());
+    banks.lose(|| {
+        banks.send(&returned);
+        assert_eq!(banks.give_back(&returned, 1, "30"), "settled");
+        banks.send(&successor);
+    });
+    banks.block();
+    assert_eq!(banks.send(&returned), "declined");
+    banks.unblock();
+    the_manual_says("Pay only what you still owe: leave out what had been returned");
+    banks.give_back(&returned, 1, "30");
+    banks.send(&successor);
     banks.expect_paid_once();
 }
