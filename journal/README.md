@@ -776,6 +776,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-864](bugs/operations-864-wrong-advice-after-an-interrupted-command.md) | An interrupted `install` advised deleting its bundle | Fixed |
 | [operations-890](bugs/operations-890-a-partial-verification-ends-the-alert.md) | A verification that read no object ended the alert for a damaged one | Fixed |
 | [operations-891](bugs/operations-891-a-repeated-recovery-starts-without-the-old-history.md) | A repeated recovery started survivors that lacked the old history | Fixed |
+| [operations-952](bugs/operations-952-the-status-hides-the-witnesss-full-disk.md) | The status does not show that the witness's disk is full | Open |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |

@@ -99,7 +99,7 @@ fn space_line(status: &Status) -> Option<String> {
     let days = disks.filter_map(|it| it.days_left()).min();
     let lasts =
         days.map(|days| format!(", and the space lasts {days} more days")).unwrap_or_default();
-    Some(format!("The fullest disk has room for {:.1} GB{lasts}.", room as f64 / 1e9))
+    Some(format!("The sites' fullest disk has room for {:.1} GB{lasts}.", room as f64 / 1e9))
 }
 
 fn history_line(status: &Status) -> Option<String> {
