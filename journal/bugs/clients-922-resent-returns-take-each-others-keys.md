@@ -9,7 +9,7 @@ The payer compared postings by their key alone, as step 6 said, and its books we
 
 **Cause.** Returns are numbered as they arrive, and the manual took a known key for a known posting.
 
-**Fix.** Step 6 compares the amounts too.
+**Fix.** Step 6 compares the amounts too. Another tester showed that returns of equal amounts still swapped, so it also compares `return_id`.
 
 **Test.** `a_resent_return_can_take_the_key_of_another_so_the_amounts_must_be_compared`.
 

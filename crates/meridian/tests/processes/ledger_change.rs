@@ -236,6 +236,7 @@ fn a_resent_return_can_take_the_key_of_another_so_the_amounts_must_be_compared()
     settle_two();
 
     the_manual_says("by [their key](payments.md#reading) and their amount");
+    the_manual_says("and a return by its `return_id` too");
     let postings = read_postings();
     let has_a_new_amount =
         |(key, amount): &_| books.iter().any(|it| it.0 == *key && it.1 != *amount);
