@@ -647,6 +647,34 @@ fn the_repeat_that_is_advised_after_a_recovery_without_loss_is_accepted() {
     dir.succeed(&format!("{unblock} --cluster lab.json {}", advice_in(&report)));
 }
 
+#[test]
+fn after_a_loss_an_approved_limit_is_set_with_the_options_that_its_proposal_advised() {
+    let dir = lab_where_account_12_has(900);
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed("lab restore --from backups --dir .");
+    let common = "--cluster lab.json --timeout 60";
+    dir.succeed("certs issue --operator bob --cluster lab.json");
+    dir.succeed(&format!("approvals on {common}"));
+    let set = format!("accounts set-limit 34 --limit 70 {common}");
+    let propose = |id| {
+        let output = dir.command(&format!("{set} --propose {id}")).output().unwrap();
+        let remarks = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{remarks}");
+        remarks.lines().find_map(|it| Some(it.split_once("make the change with ")?.1.to_owned()))
+    };
+    let advice = propose("").expect("the proposal advises no options");
+    let list = dir.succeed(&format!("approvals list {common}"));
+    let number = list["proposals"][0]["proposal"].as_str().unwrap();
+    dir.succeed(&format!("approvals approve {number} --as bob {common}"));
+    dir.succeed(&format!("{set} {advice}"));
+    let old_id = "--id 0c0ffee0-0000-4000-8000-000000000002";
+    assert_eq!(
+        propose(old_id),
+        None,
+        "the advice vouches for an ID that may be from before the loss"
+    );
+}
+
 /// The options with which the report says to repeat its command.
 fn advice_in(report: &Value) -> &str {
     report["message"].as_str().unwrap().rsplit_once("the command with ").unwrap().1
