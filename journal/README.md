@@ -806,6 +806,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-946](bugs/promises-946-the-plants-failed-behind-a-link.md) | The planted bugs could not run if `target` was a symbolic link | Fixed |
 | [operations-947](bugs/operations-947-no-alert-for-a-split-site.md) | No alert fired for a site whose only way to the witness was a node cut off from it | Fixed |
 | [operations-948](bugs/operations-948-the-upgrade-left-out-the-backup-host.md) | The steps of an upgrade left out the hosts that take backups | Fixed |
+| [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [promises-780](bugs/promises-780-a-slow-bench-passed.md) | `meridian bench` passed however slow its transfers were | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |

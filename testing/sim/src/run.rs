@@ -56,6 +56,9 @@ impl Plan {
         if let Some(machines) = self.machines.or(self.script.and_then(Script::machines)) {
             setup = setup.enlarged(machines, &mut rng);
         }
+        if self.script.is_some_and(Script::needs_two_partitions) {
+            setup.placement.partitions = 2.try_into().expect("not zero");
+        }
         setup.rotates_roles &=
             !self.production_roles && !self.script.is_some_and(Script::needs_production_roles);
         if self.script.is_some_and(Script::needs_a_long_dedup_window) {

@@ -10,7 +10,7 @@ use node::{CallId, Time};
 use replication::Site;
 use service::{Mode, Reply, Status};
 
-use super::helpers::P0;
+use super::helpers::{P0, P1};
 use super::scripts;
 use crate::clock::{ms, us};
 use crate::coverage::Seen;
@@ -64,6 +64,7 @@ scripts![
     stalls_that_all_share_remove_nothing,
     site_votes_again_over_a_link_that_has_become_longer,
     site_that_has_just_died_gets_no_grant,
+    site_with_spare_machines_that_has_just_died_gets_no_grant: SixMachines & TwoPartitions & RotatingRoles,
     dead_voters_do_not_make_their_site_slow,
     evicted_site_need_not_wait_once_the_other_is_slow: ProductionRoles,
     leaders_site_with_unevenly_slow_disks_is_evicted_as_soon,
@@ -582,6 +583,26 @@ fn site_that_has_just_died_gets_no_grant(world: &mut World) {
     let threshold = world.rng.millis(25..=40);
     world.set_eviction_threshold(Some(threshold));
     world.watch(ms(50));
+    world.kill(A);
+    world.expect("a site gets the grant", |world| world.holder().is_some());
+    check!(world.holder() == Some(Site::B), "the dead site has the grant");
+}
+
+/// A machine without a replica gets fewer heartbeats, so its silence shows later.
+fn site_with_spare_machines_that_has_just_died_gets_no_grant(world: &mut World) {
+    let spare = (A & world.setup.nodes) - world.replicas_of(P0) - world.replicas_of(P1);
+    world.require("two machines hold no replica", spare.iter().count() >= 2);
+    let threshold = world.rng.millis(20..=25);
+    world.set_eviction_threshold(None);
+    for _ in 0..4 {
+        world.cut(A, B);
+        world.wait(80..=80);
+        world.repair_links();
+        world.wait(400..=500);
+    }
+    world.set_eviction_threshold(Some(threshold));
+    world.watch(ms(50));
+    world.require("no site has the grant", world.holder().is_none());
     world.kill(A);
     world.expect("a site gets the grant", |world| world.holder().is_some());
     check!(world.holder() == Some(Site::B), "the dead site has the grant");

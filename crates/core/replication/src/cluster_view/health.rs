@@ -400,13 +400,16 @@ impl ClusterView {
                 && self.health.stepped_at.is_none_or(|at| now >= at + CONFIRM_FOR)
                 && verdict::suspects(&members, self.me).is_empty();
         let threshold = self.maintenance.eviction_threshold.unwrap_or_default();
+        let holders = self.close_peers();
         let is_too_slow = |&site: &Site| {
             // Drained nodes may be about to be switched off, so the only copy must not depend on them.
             let staying = members
                 .iter()
                 .filter(|it| it.site != site && self.drain_state(it.node) < DrainState::Drained);
             // The delay may come from their own death, and a dead site could never give the grant back.
-            let staying = staying.filter(|it| self.echo_overdue(it.node).is_zero());
+            // A machine without a replica gets fewer heartbeats, so its echo is overdue too late to show that.
+            let staying =
+                staying.filter(|it| holders.has(it.node) && self.echo_overdue(it.node).is_zero());
             let mut trips: Vec<_> = staying.map(|it| self.present_round_trip(it.node)).collect();
             trips.sort_unstable();
             trips.get(1).is_some_and(|&trip| verdict::is_too_slow(&members, site, trip, threshold))
