@@ -645,6 +645,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-766](bugs/liveness-766-many-revocations-choke-a-thin-link.md) | With thousands of revocations, a restart could choke a thin link to the witness | Fixed |
 | [liveness-870](bugs/liveness-870-probes-piled-up-before-rules-8.md) | Before rules 8, a leader's probes piled up | Fixed |
 | [liveness-930](bugs/liveness-930-a-lone-site-restarts-far-from-the-witness.md) | A lone site that restarts cannot connect to a very slow witness | Open |
+| [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -776,7 +777,10 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-864](bugs/operations-864-wrong-advice-after-an-interrupted-command.md) | An interrupted `install` advised deleting its bundle | Fixed |
 | [operations-890](bugs/operations-890-a-partial-verification-ends-the-alert.md) | A verification that read no object ended the alert for a damaged one | Fixed |
 | [operations-891](bugs/operations-891-a-repeated-recovery-starts-without-the-old-history.md) | A repeated recovery started survivors that lacked the old history | Fixed |
+| [operations-947](bugs/operations-947-no-alert-for-a-split-site.md) | No alert fired for a site whose only way to the witness was a node cut off from it | Fixed |
+| [operations-948](bugs/operations-948-the-upgrade-left-out-the-backup-host.md) | The steps of an upgrade left out the hosts that take backups | Fixed |
 | [operations-952](bugs/operations-952-the-status-hides-the-witnesss-full-disk.md) | The status does not show that the witness's disk is full | Open |
+| [operations-955](bugs/operations-955-a-lab-looked-for-its-stores-elsewhere.md) | `lab restore` announced a loss of unknown age beside sound object stores | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -804,9 +808,6 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-880](bugs/promises-880-a-script-did-not-wait-for-the-dedup-window.md) | A script did not wait until its transfer had left the dedup window | Fixed |
 | [promises-945](bugs/promises-945-a-script-did-not-wait-for-a-checkpoint.md) | A script did not wait for the checkpoints that it needs | Fixed |
 | [promises-946](bugs/promises-946-the-plants-failed-behind-a-link.md) | The planted bugs could not run if `target` was a symbolic link | Fixed |
-| [operations-947](bugs/operations-947-no-alert-for-a-split-site.md) | No alert fired for a site whose only way to the witness was a node cut off from it | Fixed |
-| [operations-948](bugs/operations-948-the-upgrade-left-out-the-backup-host.md) | The steps of an upgrade left out the hosts that take backups | Fixed |
-| [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [promises-780](bugs/promises-780-a-slow-bench-passed.md) | `meridian bench` passed however slow its transfers were | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |

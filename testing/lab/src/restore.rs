@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result};
-use backup::{Checked, Destination, Progress};
+use backup::{Checked, Destination, Progress, Restored};
 use config::{Cluster, Origin};
 
 use crate::control::CLUSTER_FILE;
@@ -29,7 +29,7 @@ impl Lab {
     /// Restores the backup, and starts nothing. If the directory already has a lab, it must be the
     /// one that was backed up. That lab keeps its addresses, its stores and its members' certificates, and its
     /// old cluster is stopped and moved to `former/N`.
-    pub fn restore_backup(&self, backup: Checked, progress: Progress) -> Result<()> {
+    pub fn restore_backup(&self, backup: Checked, progress: Progress) -> Result<Restored> {
         let (mut predecessor, stores_of) = (None, self.cluster().ok());
         if State::exists(&self.directory) {
             backup
@@ -47,7 +47,7 @@ impl Lab {
         };
         let (file, nodes) = (self.cluster_file(), node_plans(&state));
         let origin = if predecessor.is_some() { Origin::Restore } else { Origin::Rehearsal };
-        backup.restore(
+        let restored = backup.restore(
             Destination {
                 operator: Default::default(),
                 file: &file,
@@ -60,9 +60,11 @@ impl Lab {
             },
             progress,
         )?;
-        state.save(&self.directory)
+        state.save(&self.directory)?;
+        Ok(restored)
     }
 
+    /// The stores stay where they are, so the result names none.
     fn retire_cluster(&self) -> Result<Cluster> {
         let mut places = (1..).map(|number| self.directory.join(format!("former/{number}")));
         let former = places.find(|place| !place.exists()).expect("the numbers never end");
@@ -70,6 +72,8 @@ impl Lab {
         for name in CLUSTER_FILES.into_iter().filter(|name| self.directory.join(name).exists()) {
             fs::rename(self.directory.join(name), former.join(name))?;
         }
-        Ok(Cluster::load(&former.join(CLUSTER_FILE))?)
+        let mut retired = Cluster::load(&former.join(CLUSTER_FILE))?;
+        retired.history = None;
+        Ok(retired)
     }
 }

@@ -12,6 +12,7 @@ use serde_json::json;
 use service::Status;
 
 use super::backup::BackupChoice;
+use super::restore::warn_of_unanswered_stores;
 use crate::labs::{Shape, bring_up, delay};
 use crate::progress::Progress;
 use crate::report::Report;
@@ -394,7 +395,7 @@ fn restore(from: &Path, which: &BackupChoice, directory: LabDirectory) -> Result
         &backup::BackupDirectory::new(from),
         cluster_file.as_deref(),
         |checked, progress| {
-            lab.restore_backup(checked, progress)?;
+            warn_of_unanswered_stores(&lab.restore_backup(checked, progress)?.unanswered_stores);
             up(Up { directory, accounts: None, sample: None, shape: Shape::default() })
         },
     )

@@ -1,5 +1,6 @@
 //! `meridian restore`
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -111,13 +112,7 @@ pub fn run(
         };
         let Restored { cluster, has_made_operator, unanswered_stores } =
             checked.restore(destination, progress)?;
-        for fault in &unanswered_stores {
-            remark(format!(
-                "warning: the new cluster announces a loss of unknown age, because an object store may know of \
-                 lost transfers from before the backup. If it can be brought back, do that before you start any \
-                 node, and restore again into a new directory: {fault}"
-            ));
-        }
+        warn_of_unanswered_stores(&unanswered_stores);
         json["unanswered_stores"] = json!(unanswered_stores);
         json["restored"] =
             json!({ "cluster": cluster.file, "id": cluster.id, "nodes": cluster.nodes });
@@ -150,4 +145,14 @@ pub fn run(
         );
         Ok(Report::new(&json, text))
     })
+}
+
+pub(super) fn warn_of_unanswered_stores(faults: &BTreeSet<String>) {
+    for fault in faults {
+        remark(format!(
+            "warning: the new cluster announces a loss of unknown age, because an object store may know of \
+             lost transfers from before the backup. If it can be brought back, do that before you start any \
+             node, and restore again into a new directory: {fault}"
+        ));
+    }
 }

@@ -452,7 +452,7 @@ fn records_that_are_swapped_after_the_check_are_not_restored() {
             ["other/000001", "backups/000002"].map(|it| dir.path().join(it).join(&name));
         fs::copy(from, to).unwrap();
     }
-    let error = dir.lab().restore_backup(checked, &|_| ()).unwrap_err();
+    let error = dir.lab().restore_backup(checked, &|_| ()).map(drop).unwrap_err();
     assert!(error.is::<backup::Defect>(), "{error}");
 }
 

@@ -278,6 +278,16 @@ fn a_restore_announces_a_loss_that_only_an_object_store_knows_of() {
     assert_eq!(dir.cluster().predecessor.unwrap().loss, config::Loss::Unknown);
 }
 
+/// Its stores' folders are relative to the cluster file, which the restore moves away.
+#[test]
+fn a_lab_that_is_restored_beside_sound_object_stores_announces_only_the_loss_since_its_backup() {
+    let dir = TestDir::new();
+    dir.succeed("lab up --dir . --sample 10 --partitions 1 --keep-local 2MB");
+    dir.succeed("backup take --to backups --cluster lab.json");
+    lab(&dir, &["restore --from backups"]);
+    assert_ne!(dir.cluster().predecessor.unwrap().loss, config::Loss::Unknown);
+}
+
 #[test]
 fn a_restore_does_not_take_a_silent_object_store_for_one_that_knows_of_no_loss() {
     let dir = start_lab(1);
