@@ -30,3 +30,9 @@ So a late payment can still settle: `a_small_jump_back_that_every_clock_takes_le
 
 **Cost.** After a rightful step forward of all clocks, times are early by that much, less 1 ms each second. If it was 1.1 to 2 s, holds wait for up to 15 minutes, or until two nodes are restarted.
 Until each node has restarted, holds then end later by that step, and a payment that is late by less waits for its decline.
+
+## A doubt that outlasts a correction
+A model tested the fix on real processes. All clocks stepped 0.6 s back, and were set right four minutes later. Holds then ended 250 to 300 ms late, and the status kept its line, although the clocks were right.
+The same followed a step ahead that only the wall clock slewed back. No answer was wrong, and a restart of each data node ends it.
+
+It proposed to net a step ahead against an earlier step back. We did not, because the nodes see the same after a leap second and a later wrong step, and holds would then end early. The runbook names the case.
