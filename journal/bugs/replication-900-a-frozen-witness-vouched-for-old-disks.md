@@ -1,6 +1,6 @@
 # replication-900: A witness that froze while a site was down vouched for the other site's old disks
 
-**Status:** Fixed. A witness that is only cut off is the open case of [replication-61](replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md#why-those-three-stay).
+**Status:** Partly fixed: see [what remains](#what-remains). A witness that is only cut off, or whose own clock shows no jump of over a second, is the open case of [replication-61](replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md#why-those-three-stay).
 
 **Found by:** A model, in a draft of a simulator script. It took the loss for fault A. Another model traced it, and repeated it on real processes.
 
@@ -28,9 +28,17 @@ The witness therefore kept the statuses that site B had sent before its first de
 `site_goes_back_to_before_the_witness_froze` passed because site B was only cut off from site A there, so the witness began again.
 
 ## Fix
-After any jump of over a second, the witness reports no `heard_commit` until a replica that has rejoined, or else every replica, has echoed a later heartbeat. Site A's poll then waits for site B, as it does after a restart of the witness.
+After any jump of over a second, the witness reports no `heard_commit` until a replica that has rejoined, or else every replica, has echoed a later heartbeat. The first start after a recovery is exempt. Site A's poll then waits for site B, as it does after a restart of the witness.
 
 We did not make the witness begin again. It would then poll the voters, and a pause of all the running machines would wait for a dead one.
+
+## What remains
+A model that read the fix saw that the witness takes any rejoined replica's word, also one that was cut off and has missed everything. So a1 and a2 can settle a transfer beside site B, go back, and resume without it once a3 is in contact again.
+
+That loses the transfer only before rules 6. With wide quorums, nothing commits while both a3 and the witness are away, and the same steps settle nothing (12 of 12 runs).
+`two_voters_go_back_beside_a_frozen_witness_before_the_rules_are_switched` loses it, and is expected to fail. It has not been run on real processes.
+
+By reading, a replica of site B that has run on can mislead the witness under any rules, if it answered site A's pings but stored nothing. A script with a hung disk did not show that, because such a node falls silent.
 
 ## Tests
 - `lone_site_goes_back_beside_a_witness_that_was_frozen_meanwhile` demands the wait and its reason.
