@@ -200,7 +200,8 @@ fn could_spare(cluster: &Cluster, shut_out: &[String]) -> Result<bool> {
             let views =
                 block_on(client::views(&Cluster { nodes, ..cluster.clone() }, Caller::Operator))??;
             let mut seen = views.iter().flat_map(|it| &it.nodes).filter(is_witness);
-            if !views.is_empty() && seen.all(|it| !it.up) {
+            // A site that does not answer has shown no link either.
+            if seen.all(|it| !it.up) {
                 return Ok(false);
             }
         }
