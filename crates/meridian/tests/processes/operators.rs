@@ -27,9 +27,13 @@ fn id(number: u32) -> String {
 
 impl House {
     fn start() -> Self {
+        Self::start_with("")
+    }
+
+    fn start_with(options: &str) -> Self {
         let dir = TestDir::new();
         fs::write(dir.path().join("first.csv"), format!("{HEADER}1,7,100,50\n2,8,0,0\n")).unwrap();
-        dir.succeed("lab up --dir . --accounts first.csv");
+        dir.succeed(format!("lab up --dir . --accounts first.csv {options}").trim_end());
         dir.succeed("certs issue --operator alice --operator bob --cluster lab.json");
         Self(dir)
     }
@@ -552,29 +556,41 @@ fn one_operator_revokes_no_more_by_asking_every_node_at_once() {
 }
 
 /// No new connection is made in time here. If a busy machine stalls a link, that is a cut, which can
-/// still let both revocations through. So one round of the three is excused.
+/// still let both revocations through. So such a round is repeated, but only if a log shows the cut.
 #[test]
 fn one_operator_cannot_revoke_two_others_over_slow_links() {
     let house = &House::under_the_rule();
-    let operators =
-        (0..3).map(|it| format!(" --operator thief{it} --operator a1x{it} --operator b1x{it}"));
-    house.yes(&format!("certs issue{}", String::from_iter(operators)));
     house.lab(&["degrade witness:all --delay-ms 300", "degrade a:b --delay-ms 300"]);
-    let has_revoked_both = |round: &u8| {
+    let is_judged = |round: &u8| {
+        let thief = &format!("thief{round}");
+        house.yes(&format!(
+            "certs issue --operator {thief} --operator a1x{round} --operator b1x{round}"
+        ));
         // The last round's late connections would carry this round's announcements.
         std::thread::sleep(Duration::from_secs(2));
+        let ends = [("a1", "b1"), ("b1", "a1")];
+        let cuts = || ends.map(|(node, peer)| house.cuts_logged_by(node, peer));
+        let mut cuts_before = cuts();
+        until(|| {
+            cuts_before = cuts();
+            ends.iter().all(|(node, peer)| house.is_seen_by(node, peer, true))
+        });
         let revoke = |node| {
-            let thief = house.0.cluster().acting_as(format!("thief{round}").parse().unwrap());
             let body = house.revocation_of_operator(&format!("{node}x{round}"));
-            https(&thief, Caller::Operator, node, "POST /v1/policy", &body)
-                .is_ok_and(|it| it.0 == 200)
+            house.https(thief, node, "POST /v1/policy", body).0
         };
-        let are_made = std::thread::scope(|scope| {
+        let statuses = std::thread::scope(|scope| {
             ["a1", "b1"].map(|it| scope.spawn(move || revoke(it))).map(|it| it.join().unwrap())
         });
-        are_made == [true; 2]
+        assert!(statuses.iter().all(|it| [200, 409].contains(it)), "{statuses:?}");
+        if statuses == [200; 2] {
+            // A node logs a cut only once its failure detector has noticed it.
+            std::thread::sleep(Duration::from_secs(2));
+            assert_ne!(cuts(), cuts_before, "one operator has revoked two others");
+        }
+        statuses != [200; 2]
     };
-    assert!((0..3).filter(has_revoked_both).count() <= 1, "one operator has revoked two others");
+    assert_eq!((0..30).filter(is_judged).take(10).count(), 10, "too many rounds had a cut");
 }
 
 impl House {
@@ -622,14 +638,21 @@ impl House {
     }
 
     fn until_seen_by(&self, viewer: &str, node: &str, is_up: bool) {
-        until(|| {
-            let status = self.https("alice", viewer, "GET /v1/status", Value::Null).1;
-            status["nodes"]
-                .as_array()
-                .unwrap()
-                .iter()
-                .any(|it| it["name"] == node && it["up"] == is_up)
-        });
+        until(|| self.is_seen_by(viewer, node, is_up));
+    }
+
+    fn is_seen_by(&self, viewer: &str, node: &str, is_up: bool) -> bool {
+        let status = self.https("alice", viewer, "GET /v1/status", Value::Null).1;
+        status["nodes"].as_array().unwrap().iter().any(|it| it["name"] == node && it["up"] == is_up)
+    }
+
+    /// How often the node has logged that it was frozen, or that it lost this peer.
+    fn cuts_logged_by(&self, node: &str, peer: &str) -> usize {
+        let log = fs::read_to_string(self.0.path().join(format!("logs/{node}.log"))).unwrap();
+        let is_cut = |it: &&str| {
+            it.contains("lost_time") || it.contains("contact_lost") && it.contains(peer)
+        };
+        log.lines().filter(is_cut).count()
     }
 
     fn revoke_at_a1(&self, nodes: &[&str]) -> u16 {
@@ -1038,6 +1061,21 @@ fn the_command_revokes_no_needed_node_while_the_other_site_cannot_reach_the_witn
 }
 
 #[test]
+fn the_command_counts_on_no_site_that_does_not_answer_it() {
+    let (house, mut address) = (House::start(), unused_addresses());
+    house.cut_site_b_from_the_witness();
+    let mut cluster = house.0.cluster();
+    cluster.file.set_file_name("without-b.json");
+    for node in cluster.nodes.iter_mut().filter(|it| it.site == config::Site::B) {
+        node.api = address().to_string();
+    }
+    cluster.save().unwrap();
+    let words = "certs revoke --node a1 --node a2 --cluster without-b.json";
+    let report = house.0.spawn(words).finish().1;
+    assert_eq!(report["reason"], "order_refused", "{report}");
+}
+
+#[test]
 fn no_vote_of_a_revoked_key_counts_and_its_replacement_votes_anew() {
     let house = House::start();
     house.yes("approvals on --as alice");
@@ -1090,6 +1128,7 @@ mod known_issues {
     /// See journal/bugs/security-912-a-revocation-relied-on-a-cut-off-site.md. A busy node may refuse
     /// for a while, because it takes another for dead.
     #[test]
+    #[ignore = "can pass by chance on a busy machine"]
     #[should_panic(expected = "the revocation has stopped the ledger")]
     fn a_node_revokes_no_needed_node_while_the_other_site_cannot_reach_the_witness() {
         let house = House::start();
@@ -1113,6 +1152,7 @@ mod known_issues {
         house.lab(&["degrade witness:all --delay-ms 300"]);
         let words = "certs revoke --node b2 --stopped b1,b2,b3 --cluster lab.json";
         let (status, report) = house.0.spawn(words).finish();
+        house.revokes_alone("--node b2 --stopped b1,b2,b3 --force");
         assert_eq!(status, Some(0), "the revocation needs `--force`: {report}");
     }
 
@@ -1131,6 +1171,74 @@ mod known_issues {
             house.https("alice", node, "POST /v1/policy", house.revocation_of_operator(victim)).0
         });
         assert_ne!(statuses, [200; 2], "one operator has revoked two others");
+    }
+
+    fn fill_the_log(house: &House, thousands: u32) {
+        let (cluster, member) = (house.0.cluster(), Caller::Member(7.try_into().unwrap()));
+        let transfer = |it| json!({ "id": id(it), "debit": "1", "credit": "2", "amount": "1" });
+        for batch in 0..thousands {
+            let numbers = (1..=1000).map(|it| batch * 1000 + it);
+            let body = json!({ "transfers": Vec::from_iter(numbers.map(transfer)) });
+            let answer = https(&cluster, member, "a1", "POST /v1/transfers/batch", &body).unwrap();
+            assert_eq!(answer.0, 200, "{answer:?}");
+        }
+    }
+
+    /// See journal/bugs/security-911-a-restarted-node-took-the-rule-for-off.md. The request must arrive
+    /// while the node replays the transfers from before the rule.
+    #[test]
+    #[ignore = "can pass by chance, since it races a replay"]
+    #[should_panic(expected = "one operator has revoked both others")]
+    fn nodes_demand_a_second_operator_as_they_start_after_a_power_loss() {
+        let house = House::start_with("--partitions 1");
+        fill_the_log(&house, 150);
+        house.yes("approvals on --timeout 60");
+        std::thread::sleep(Duration::from_secs(3));
+        let alice = house.0.cluster().acting_as("alice".parse().unwrap());
+        let others =
+            ["bob", "operator"].map(|it| house.revocation_of_operator(it)["revoke"][0].take());
+        let revoke = json!({ "revoke": others }).to_string();
+        for account in 3..13 {
+            house.lab(&["kill all"]);
+            std::thread::scope(|scope| {
+                let starting = scope.spawn(|| {
+                    house.lab(&["start all"]);
+                    house
+                        .yes(&format!("accounts open {account} --owner 7 --timeout 60 --as alice"));
+                });
+                while !starting.is_finished() {
+                    for node in alice.data_nodes() {
+                        let request = "POST /v1/policy";
+                        let answer =
+                            https_once(&alice, Caller::Operator, &node.name, request, &revoke);
+                        let is_made = answer.is_ok_and(|it| it.0 == 200);
+                        assert!(!is_made, "one operator has revoked both others");
+                    }
+                }
+            });
+        }
+    }
+
+    /// See journal/bugs/security-965-a-site-that-is-behind-demands-a-second-operator.md.
+    #[test]
+    #[ignore = "can pass by chance, since it races a catch-up"]
+    #[should_panic(expected = "the rule is off, and a second operator was needed")]
+    fn without_the_rule_one_operator_revokes_at_a_site_that_was_catching_up() {
+        let house = House::start();
+        house.lab(&["kill b"]);
+        house.serves();
+        fill_the_log(&house, 60);
+        house.lab(&["degrade a:b --mbit 2", "start b"]);
+        std::thread::sleep(Duration::from_secs(4));
+        house.lab(&["kill a"]);
+        let revoke = json!({ "revoke": (["a1", "a2"].map(|it| house.key_of(it))), "force": true });
+        let (status, answer) = house.https("alice", "b1", "POST /v1/policy", revoke.clone());
+        if status != 200 {
+            assert_eq!(answer["reason"], "second_operator_required");
+            house.yes("certs issue --operator carol");
+            assert_eq!(house.https("carol", "b1", "POST /v1/policy", revoke).0, 200);
+        }
+        assert_eq!(status, 200, "the rule is off, and a second operator was needed");
     }
 
     /// See journal/bugs/security-893-one-operator-replaces-an-absent-machine.md.

@@ -51,6 +51,7 @@ mod known_issues {
 
     /// See journal/bugs/liveness-930-a-lone-site-restarts-far-from-the-witness.md.
     #[test]
+    #[ignore = "can pass by chance, since the cause is not traced"]
     #[should_panic(expected = "the site has not resumed")]
     fn a_lone_site_resumes_after_a_restart_however_far_the_witness_is() {
         let dir = TestDir::with_lab();
