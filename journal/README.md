@@ -851,7 +851,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-81](bugs/replication-81-a-slow-disk-hides-among-busy-nodes.md) | A slow disk hides among busy nodes | Fixed |
 | [replication-82](bugs/replication-82-elections-outran-disks-that-had-become-slow.md) | Elections outran disks that had just become slow | Fixed |
 | [replication-83](bugs/replication-83-a-node-took-clients-before-its-archive-had-caught-up.md) | A returning node took its clients back before its archive had caught up | Fixed |
-| [replication-110](bugs/replication-110-an-empty-witness-ends-a-wait-that-guards-transfers.md) | Starting the witness empty, as the manual advised, lost acknowledged transfers in silence | Fixed |
+| [replication-110](bugs/replication-110-an-empty-witness-ends-a-wait-that-guards-transfers.md) | Starting the witness empty, as the manual advised, lost acknowledged transfers in silence | Partly fixed |
 | [replication-111](bugs/replication-111-the-ledger-resumed-without-its-learners.md) | After a full stop the ledger resumed without a learner that had the last copy of a transfer | Fixed |
 | [replication-112](bugs/replication-112-a-restored-cluster-served-on-one-copy-of-its-history.md) | A restored or refilled site voted with one copy of the old history | Fixed |
 | [replication-113](bugs/replication-113-a-given-up-machine-vouched-for-a-given-up-site.md) | One machine of the other site kept a lone site answering after a recovery had given both up | Fixed |
@@ -862,8 +862,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-531](bugs/replication-531-what-a-copy-can-still-do.md) | Two reverted machines can lose a transfer, and a reverted leader gives early times | Open |
 | [replication-532](bugs/replication-532-two-slow-machines-of-a-site-need-the-witness.md) | With two slow machines in one site, some answers take 20 ms | Fixed |
 | [replication-533](bugs/replication-533-rules-that-no-test-needed.md) | Some safety rules had no test that needed them alone | Partly fixed |
-| [replication-534](bugs/replication-534-needless-waits-of-wide-quorums.md) | Wide quorums brought six needless waits | Fixed |
-| [replication-634](bugs/replication-634-an-excuse-ends-too-soon.md) | A short absence of the witness keeps a site without its learner from taking over | Fixed |
+| [replication-534](bugs/replication-534-needless-waits-of-wide-quorums.md) | Wide quorums brought six needless waits | Partly fixed |
+| [replication-634](bugs/replication-634-an-excuse-ends-too-soon.md) | A short absence of the witness keeps a site without its learner from taking over | Partly fixed |
 | [replication-660](bugs/replication-660-a-restarted-witness-waited-for-a-dead-voter.md) | With one machine left in a site, a restart of the witness stopped the ledger | Fixed |
 | [replication-900](bugs/replication-900-a-frozen-witness-vouched-for-old-disks.md) | A witness that froze while a site was down vouched for the other site's old disks | Partly fixed |
 | [replication-920](bugs/replication-920-three-frozen-voters-wait-for-a-dead-learner.md) | With one machine dead, freezes of three voters make the ledger wait for it | Open |
@@ -965,7 +965,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-827](bugs/security-827-one-operator-suspends-every-member.md) | One operator with the role `treasury` can suspend every member | Open |
 | [security-828](bugs/security-828-a-copied-cluster-file-forgot-the-rule.md) | A host forgot its `approvals on` when it got another host's cluster file | Fixed |
 | [security-860](bugs/security-860-a-new-default-undid-a-members-limit.md) | A change of the default rate limit undid a member's own | Fixed |
-| [security-861](bugs/security-861-a-restore-from-an-old-file-refuses-a-valid-key.md) | A restore from an old cluster file and backup refuses a valid key | Fixed |
+| [security-861](bugs/security-861-a-restore-from-an-old-file-refuses-a-valid-key.md) | A restore from an old cluster file and backup refuses a valid key | Partly fixed |
 | [security-862](bugs/security-862-a-repeated-approvals-off-forgot-the-rule.md) | Repeating an old `approvals off` made a host forget the rule | Fixed |
 | [security-885](bugs/security-885-a-replacement-could-not-be-confirmed.md) | A second operator could not confirm a replacement | Fixed |
 | [security-886](bugs/security-886-slow-links-double-the-allowance.md) | On slow links, one operator can revoke two others | Partly fixed |
@@ -974,9 +974,10 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-892](bugs/security-892-a-new-default-races-a-limit.md) | A new default rate limit can race one operator's limit | Fixed |
 | [security-893](bugs/security-893-one-operator-replaces-an-absent-machine.md) | One operator can replace a briefly absent machine for good | Open |
 | [security-910](bugs/security-910-a-replacement-left-the-old-machine-in.md) | A replacement could succeed and leave the old machine in | Fixed |
-| [security-911](bugs/security-911-a-restarted-node-took-the-rule-for-off.md) | A node that had just restarted took the two-person rule for off | Fixed |
+| [security-911](bugs/security-911-a-restarted-node-took-the-rule-for-off.md) | A node that had just restarted took the two-person rule for off | Partly fixed |
 | [security-931](bugs/security-931-a-node-that-is-behind-takes-the-rule-for-off.md) | A node that is behind takes the two-person rule for off | Open |
 | [security-912](bugs/security-912-a-revocation-relied-on-a-cut-off-site.md) | A revocation relied on a site that could not reach the witness | Partly fixed |
+| [security-965](bugs/security-965-a-site-that-is-behind-demands-a-second-operator.md) | At a site that was catching up, a large revocation needs a second operator even without the rule | Open |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |

@@ -11,4 +11,4 @@ With 350 ms it resumed within 5 s.
 
 **Fix.** None was tried. Repairing the link should end the wait.
 
-**Test.** `a_lone_site_resumes_after_a_restart_however_far_the_witness_is` is expected to fail.
+**Test.** `a_lone_site_resumes_after_a_restart_however_far_the_witness_is` is expected to fail. Load could make those waits overlap, so it is among the long tests, which CI leaves out.

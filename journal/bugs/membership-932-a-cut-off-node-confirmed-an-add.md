@@ -11,6 +11,8 @@
 **Fix.** A node that is out of touch with the leader of partition 0 answers an add with `retry`. It could not have proposed the add anyway.
 It notices a cut within about a second, so a removal and the new add would both have to fit into that.
 
+**A lead.** An add names no version, so a late copy of one could add a machine again after it was removed. That comes from reading, and nobody has shown it.
+
 **Test.** `a_node_that_is_cut_off_confirms_no_add`, on real processes.
 
 **Cost.** While partition 0 has no leader, a repeated add is not confirmed.

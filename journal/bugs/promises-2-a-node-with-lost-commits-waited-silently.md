@@ -163,6 +163,6 @@ Each fetch now waits for that replay. We did not measure the time.
 The tests are `a_node_is_named_if_only_the_replay_of_its_log_shows_the_lost_transfer`, on real processes with forged archives, and `a_fetch_does_not_overtake_the_records_of_the_replay`.
 The first also passes with `4702c5b8`, whose replay won the race in our runs, so it guards the path and does not show the bug.
 Two unit tests of the execution stage do: `a_fetch_waits_for_the_replay_and_follows_all_its_stable_records` and `a_fetch_waits_for_a_replay_that_is_under_way`.
-The second stands for the case `is_under_way` of `records_that_a_replay_may_yet_confirm_are_not_replaced`, since that wait has moved from the store to the node. The store is now given no job at all meanwhile.
+The second stands for the case `is_under_way` of `records_that_a_replay_may_yet_confirm_are_not_replaced`, since that wait has moved from the store to the node. The store is now told to fetch only after the replay.
 `a_node_is_named_if_only_its_archive_shows_the_lost_transfer` had relied on the last hole: its node's log now writes true records after the forged ones. So it forges the peers' archives instead.
 A stranded log cannot be replayed, so only its marks are compared, like those of a replica that has moved: `few_lost_commits_are_kept_although_they_follow_a_gap_and_their_node_ran_on_another_disk` is expected to fail.

@@ -1,6 +1,6 @@
 # replication-110: Starting the witness empty, as the manual advised, lost acknowledged transfers in silence
 
-**Status:** Fixed.
+**Status:** Partly fixed. Nothing is lost any more, but [a wait stays](#why-that-wait-stays).
 
 **Found by:** A model that tested 45a28ac3 from outside.
 

@@ -1,6 +1,6 @@
 # replication-534: Wide quorums brought six needless waits
 
-**Status:** Fixed. None lost anything.
+**Status:** Partly fixed. A wait remains beside [a slow learner](#a-slow-learner). None lost anything.
 
 **Found by:** A model acting as a tester of [decision 530](../decisions/530-wide-quorums.md), on real processes.
 

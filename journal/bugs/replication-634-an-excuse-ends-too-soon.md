@@ -1,6 +1,6 @@
 # replication-634: A short absence of the witness keeps a site without its learner from taking over
 
-**Status:** Fixed. Nothing was lost.
+**Status:** Partly fixed. One wait must remain. Nothing was lost.
 
 **Found by:** A model acting as a tester, on a lab.
 

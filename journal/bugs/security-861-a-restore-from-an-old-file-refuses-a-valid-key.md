@@ -1,6 +1,6 @@
 # security-861: A restore from an old cluster file and backup refuses a valid key
 
-**Status:** Fixed. It was in no release.
+**Status:** Partly fixed. It now takes a wrong clock, or a revocation that an earlier release made. It was in no release.
 
 **Found by:** A model acting as a tester of the last fix of [security-463](security-463-keys-of-an-abandoned-restore.md), which caused it.
 

@@ -13,9 +13,11 @@ That took 300 ms each way with a short policy, and 170 ms with 130 entries. With
 Nodes lose touch at 750 ms. The news already had room for announcements, so the protocol is the same. A longer wait would have exceeded the 3 s that a command gives a node.
 
 **What remains.** During a cut, each side that takes revocations grants an allowance, as [decision 593](../decisions/593-one-operator-revokes-only-a-few.md) accepts. A link that stalls for a second is such a cut.
+So is one cut link, if the others are slow: a node does not pass on an announcement that it has only heard. A testing model cut a2 from b2, with 300 ms each way elsewhere, and both made their revocation in 4 of 6 rounds.
 Neither side can know what the other has done. So one of them would have to refuse, and leave a stolen key valid: either the three nodes that serve, or the majority.
 
-**Tests.** `one_operator_cannot_revoke_two_others_over_slow_links`, on real processes. `one_operator_cannot_revoke_another_on_each_side_of_a_cut` is expected to fail.
+**Tests.** `one_operator_cannot_revoke_two_others_over_slow_links`, on real processes. It needs ten sound rounds, and repeats one only if a1 or b1 has logged a freeze or the loss of the other.
+`one_operator_cannot_revoke_another_on_each_side_of_a_cut` is expected to fail.
 
 **Cost.** An announcement sends the news on each link once more, at most four times a second.
 

@@ -16,6 +16,6 @@ An emptied node would otherwise offer nothing, and every attempt to dial it woul
 **What remains.** Four round trips exceed 1.5 s if each takes over about 370 ms. The refusal names the way out, which is `--force`.
 A longer wait does not fit: a command gives a node 3 s, and under the two-person rule a silent node uses up one whole wait before this one begins.
 
-**Tests.** `a_listener_makes_its_offer_before_it_hears_the_dialler_unless_that_is_revoked`, on real sockets. `a_dead_node_can_be_revoked_through_a_far_witness` is expected to fail.
+**Tests.** `a_listener_makes_its_offer_before_it_hears_the_dialler_unless_that_is_revoked`, on real sockets. `a_dead_node_can_be_revoked_through_a_far_witness` is expected to fail, and first checks that `--force` works.
 
 **Cost.** None.

@@ -2,9 +2,9 @@
 
 **Status:** Open. `4702c5b8` does the same.
 
-**Found by:** A model acting as a tester found it for [a node that had restarted](security-911-a-restarted-node-took-the-rule-for-off.md), which is fixed. A fixing model read the same for one that keeps running. That was not shown on real processes.
+**Found by:** A model acting as a tester found it for [a node that had restarted](security-911-a-restarted-node-took-the-rule-for-off.md), which is partly fixed. A fixing model read the same for one that keeps running. That was not shown on real processes.
 
-**How it shows.** A node is cut off or paused during `approvals on`. Until it has caught up, one operator can revoke both others there.
+**How it shows.** A node is cut off or paused during `approvals on`, or restarts just after it. Until it has caught up, one operator can revoke both others there.
 The limits on revoking nodes and members, and on lowering rate limits, fall too.
 
 **Cause.** Revocations must work while the ledger does not, so a node reads the rule from its own replicas, however far behind they are.

@@ -27,7 +27,7 @@ On real processes, with the leader's clocks held still for 0.6 s, a payment that
 - At first only the data nodes were asked again. The witness's old answer then objected to their time, and the script still failed 15 of 30 seeds.
 - Silent peers' readings were also dropped while there was no time at all, which `logs_stop_growing_while_no_leader_has_a_time` noticed.
 - A leader that hears nothing now logs no transfer, so the scripts about forks lost their situation. The simulator lets a reverted machine's probes through every cut.
-- `learner_holds_the_only_full_log` still passed, but in 6 of 18 runs its transfer had not committed when the disk was lost. It now requires that.
+- `learner_holds_the_only_full_log` still passed, but in 6 of 18 runs its transfer had not committed when the disk was lost. With the probes, it requires that.
 
 ## The cost
 A call waits for one more round trip within the leader's site, or between the sites if the leader is alone in its own, and for up to 250 µs before that.
