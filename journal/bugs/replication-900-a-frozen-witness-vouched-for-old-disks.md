@@ -28,17 +28,24 @@ The witness therefore kept the statuses that site B had sent before its first de
 `site_goes_back_to_before_the_witness_froze` passed because site B was only cut off from site A there, so the witness began again.
 
 ## Fix
-After any jump of over a second, the witness reports no `heard_commit` until a replica that has rejoined, or else every replica, has echoed a later heartbeat. The first start after a recovery is exempt. Site A's poll then waits for site B, as it does after a restart of the witness.
+After any jump of over a second, the witness reports no `heard_commit` until a replica that has rejoined (see below for earlier rules), or else every replica, has echoed a later heartbeat. The first start after a recovery is exempt. Site A's poll then waits for site B, as it does after a restart of the witness.
 
 We did not make the witness begin again. It would then poll the voters, and a pause of all the running machines would wait for a dead one.
 
+## Before rules 6, one replica's word is not enough
+A model that read the fix saw that the witness took any rejoined replica's word, also one that had missed everything. A testing model lost a transfer that way on real processes, in 3 of 3 runs:
+a1 and a2 settled it beside site B while a3 and the witness were away, went back, and resumed once those two returned. With wide quorums the same steps settle nothing (12 of 12 runs).
+
+Before rules 6, the witness now needs rejoined replicas that meet every majority. `two_voters_go_back_beside_a_frozen_witness_before_the_rules_are_switched` lost the transfer in every run without that.
+With it, the ledger waits for site B, on real processes too.
+The cost, only before rules 6, is that a lone site which is paused with the witness, and wakes one machine at a time, can wait for the dead site.
+
+We first demanded a quorum under any rules. `only_site_and_the_witness_wake_one_after_another` then waited in 8 of 10 runs, although with wide quorums it is safe to serve.
+
 ## What remains
-A model that read the fix saw that the witness takes any rejoined replica's word, also one that was cut off and has missed everything. So a1 and a2 can settle a transfer beside site B, go back, and resume without it once a3 is in contact again.
+Neither of these has been shown. The witness assumes wide quorums unless every live replica has just told it of earlier rules, so one that freezes just as a node starts may still take one replica's word.
 
-That loses the transfer only before rules 6. With wide quorums, nothing commits while both a3 and the witness are away, and the same steps settle nothing (12 of 12 runs).
-`two_voters_go_back_beside_a_frozen_witness_before_the_rules_are_switched` loses it, and is expected to fail. It has not been run on real processes.
-
-By reading, a replica of site B that has run on can mislead the witness under any rules, if it answered site A's pings but stored nothing. A script with a hung disk did not show that, because such a node falls silent.
+A replica of site B that has run on may also mislead the witness under any rules, if it answered site A's pings but stored nothing. A script with a hung disk did not show that, because such a node falls silent.
 
 ## Tests
 - `lone_site_goes_back_beside_a_witness_that_was_frozen_meanwhile` demands the wait and its reason.

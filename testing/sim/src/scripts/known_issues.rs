@@ -43,7 +43,6 @@ macro_rules! known_issues {
 known_issues![
     power_fails_during_a_grant_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
     lone_site_goes_back_beside_a_witness_that_has_missed_everything => "without the committed entry",
-    two_voters_go_back_beside_a_frozen_witness_before_the_rules_are_switched: ProductionRoles & FirstRules => "without the committed entry",
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
     node_that_is_behind_does_not_take_the_two_person_rule_for_off => "takes the rule for off",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
@@ -233,37 +232,6 @@ fn lone_site_goes_back_beside_a_witness_that_has_missed_everything(world: &mut W
     world.reconnect(A, W);
     world.start(A);
     world.expect_refusal_at(A);
-}
-
-/// The witness takes the word of a3, which has run on and missed everything. With wide quorums, nothing
-/// commits while both are away.
-fn two_voters_go_back_beside_a_frozen_witness_before_the_rules_are_switched(world: &mut World) {
-    lose_site_b(world);
-    world.stop_load();
-    world.wait(300..=400);
-    world.pause(W, ms(5000));
-    world.cut(W, DATA);
-    world.back_up();
-    world.cut(A3, ALL);
-    world.start(B);
-    world.pay_until_settled(A1);
-    world.kill(DATA - A3);
-    (A1 | A2).iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
-    world.run(ms(5000));
-    world.reconnect(W, DATA);
-    world.reconnect(A, A);
-    world.wait(0..=1000);
-    world.start(A1 | A2);
-    world.run(ms(1200));
-    world.expect_refusal_at(A);
-    world.expect_reason(A1, "site b to say what it has");
-    world.kill(A1 | A2);
-    for node in (A1 | A2).iter() {
-        world.swap_disk(node, BadDisk::Earlier(world.machine(node).volumes.len() - 1));
-    }
-    world.repair_links();
-    world.start(DATA);
-    world.expect_service();
 }
 
 /// The same disks could be site B's from before it served alone.

@@ -31,6 +31,7 @@ scripts![
     only_site_and_the_witness_wake_one_after_another,
     site_goes_back_to_before_the_witness_froze,
     lone_site_goes_back_beside_a_witness_that_was_frozen_meanwhile,
+    two_voters_go_back_beside_a_frozen_witness_before_the_rules_are_switched: ProductionRoles & FirstRules,
     lone_site_goes_back_after_the_frozen_witness_has_heard_from_it,
     lone_site_loses_power_after_the_frozen_witness_has_heard_from_it,
     site_is_frozen_while_the_witness_is_dead,
@@ -270,6 +271,40 @@ fn lone_site_goes_back_beside_a_witness_that_was_frozen_meanwhile(world: &mut Wo
     world.expect_refusal_at(A);
     world.expect_reason(A1, "site b to say what it has");
     start_both_sites_on_their_newest_disks(world);
+}
+
+/// a3 runs on, or is frozen beside the witness, and misses everything. With wide quorums, nothing
+/// commits while both are away.
+fn two_voters_go_back_beside_a_frozen_witness_before_the_rules_are_switched(world: &mut World) {
+    lose_site_b(world);
+    world.stop_load();
+    world.wait(300..=400);
+    world.pause(W, ms(5000));
+    world.cut(W, DATA);
+    world.back_up();
+    world.cut(A3, ALL);
+    if world.rng.pick(&[false, true]) {
+        world.pause(A3, ms(5000));
+    }
+    world.start(B);
+    world.pay_until_settled(A1);
+    world.kill(DATA - A3);
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
+    world.run(ms(5000));
+    world.reconnect(W, DATA);
+    world.reconnect(A, A);
+    world.wait(0..=1000);
+    world.start(A1 | A2);
+    world.run(ms(1200));
+    world.expect_refusal_at(A);
+    world.expect_reason(A1, "site b to say what it has");
+    world.kill(A1 | A2);
+    for node in (A1 | A2).iter() {
+        world.swap_disk(node, BadDisk::Earlier(world.machine(node).volumes.len() - 1));
+    }
+    world.repair_links();
+    world.start(DATA);
+    world.expect_service();
 }
 
 fn wake_the_witness_beside_site_a(world: &mut World) {
