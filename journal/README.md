@@ -392,6 +392,7 @@ These patches are not part of the product.
 - [Drills that wait for transfers, and not for time](experiments/starved-drills/wait-for-transfers.patch)
 - [Other rules for the clocks](experiments/stricter-clocks/README.md)
 - [Less power for one operator](experiments/one-operator/README.md)
+- [The witness permits contact with the other site](experiments/witness-permits-contact/README.md)
 
 ## Bugs
 

@@ -67,7 +67,8 @@ The test of [replication-2](replication-2-a-quorum-of-empty-disks.md#why-old-dis
 
 In the first, site B's disks still have the transfer, so it is not only a matter of disks that go back. It is two promised histories, one after the other.
 Until site A's disks go back, both sites see a dead witness, and must serve. From then on, site A and the witness see a power loss beside a dead site, and must serve too.
-A fix must give up one of those two. The cheaper is that the returning site can stand in for a dead witness, so a fix is still left to try.
+A fix must give up one of those two. The cheaper is that the returning site can stand in for a dead witness.
+[An attempt at that](../experiments/witness-permits-contact/README.md) ends this loss in the simulator, but is unfinished. So a fix is still left to try.
 
 ## A witness that was frozen
 That case also passed if the witness had not run on, but had been frozen. [replication-900](replication-900-a-frozen-witness-vouched-for-old-disks.md) has the trace, the fix and what remains.
