@@ -305,6 +305,7 @@ These ten decisions explain the system, and are best read in this order.
 - [632 What the fixes of rules 6 cost, a heap profile, and a check of the promises](reports/632-rules-6-costs-memory-and-promises.md)
 - [765 The plants, and a check of the promises, before rules 7](reports/765-plants-and-promises-before-rules-7.md)
 - [882 What the fixes cost under rules 8](reports/882-what-the-fixes-cost-under-rules-8.md)
+- [940 The fixes at full size](reports/940-the-fixes-at-full-size.md)
 
 ### Independent audits
 

@@ -28,5 +28,24 @@ In the second and third comparisons the commits ran in turn on a fresh machine, 
 | | `4702c5b8` | 38, 34, 37 | 100, 923, 102 | 283, 299, 290 |
 
 We first suspected the probes, but `4702c5b8` has none and misses the aim too. The third comparison points to a fix between `45a28ac3` and `4702c5b8`, but is weak evidence:
-in each run the machine's cores waited 11 to 90 s in all for the host's. We have not found which fix, and have tried no cure. The miss needs a large machine, so `confirmed_payments_meet_their_aims_at_40_000_a_second` runs that command as [a long run](../../CONTRIBUTING.md#build-and-test), and is expected to fail.
+in each run the machine's cores waited 11 to 90 s in all for the host's. The miss needs a large machine, so `confirmed_payments_meet_their_aims_at_40_000_a_second` runs that command as [a long run](../../CONTRIBUTING.md#build-and-test), and is expected to fail.
 That test has not been run on an idle machine.
+
+## Where the time went
+The same command then ran on [six commits](../reports/940-the-fixes-at-full-size.md#confirmed-payments). On one machine, in turn, holds had a p99 of 13, 12 and 14 ms at `45a28ac3`, and of 6,172, 74 and 99 at `f78ea0c1`.
+The host withheld no time in the second of those, and the disk was quick in all. So the fixes cause the miss.
+
+**The cost.** Even in the later commits' best runs, p50 is 9.4 to 10.1 ms in place of 8.2 to 8.5, and a payment takes 266 to 277 µs of CPU in place of 258 to 264. Most runs are far worse.
+
+**We have not found one guilty commit.** `98f2e961`, 28 commits after `45a28ac3`, already missed in all three runs. But the later `d7e71bdc` passed both of its runs, and `195606a9` one of three, so a few runs cannot bisect this.
+Those commits ran on a second machine, on which `45a28ac3` did not run this command.
+
+Our guess is that one thread of each node is now nearly full at this rate, so that a small delay builds a queue. We took no profile. By reading, these fixes add work for every payment, and none looked like a mistake:
+
+| Commit | Fix | Work that it adds |
+|---|---|---|
+| `7ae7a44b`, among those 28 | [ledger-183](ledger-183-a-payer-cancels-its-hold-by-filling-an-account.md) | Each replica of the payee's partition puts a hold into a persistent tree, and its post looks it up and removes it. Plain transfers, which slowed far less, do none of that, so it is the first suspect |
+| `98f2e961` | [ledger-7](ledger-7-flipped-bit-is-answered.md) | Entries and messages are hashed several times, and a payment has two steps |
+| `baa3242d`, `9ce81c0c` and `2049ddfe`, after `d7e71bdc` | ledger-7 | Control totals, and check values of each request, response and reply. A feed's unfinished page is hashed twice for each partition's response |
+
+We have tried no cure. The next step is to profile a node's execution thread under that command.

@@ -1,6 +1,6 @@
 # liveness-29: Since the fixes, drills sometimes miss their limits
 
-**Status:** Open for `rejoin` and `replace-machine`. No answer was wrong.
+**Status:** Open for `rejoin`, `replace-machine` and `site-loss`. No answer was wrong. [At `f78ea0c1`](../reports/940-the-fixes-at-full-size.md), `rejoin` missed in both runs, and `site-loss` in one of three, on a busy host.
 
 **Found by:** The model who measured what the fixes cost, on real processes at full size.
 
@@ -16,7 +16,7 @@ After a cut, each answer now [waits for the witness](replication-6-the-side-with
 ## Fix
 In part. A starting node read its log in pieces of 32 MiB, which held up every fsync on the shared disk. [248](../decisions/248-what-a-returning-node-costs.md) has that.
 Catching up now also writes less, and more evenly. [303](../decisions/303-catching-up-writes-less-and-evenly.md) has what remains: the second in which a leader is killed, the start of three nodes on one machine, and a shared disk that cannot sustain their replay.
-`site-loss`, `leader-kill` and `rolling-restart` each passed their last run at full size, which is too few runs to rule out a miss in one of nine.
+`leader-kill` and `rolling-restart` each passed their last run at full size, which is too few runs to rule out a miss in one of nine.
 
 ## Tests
 The fault is a time on a full-size cluster, which does not fit into CI. `transfers_take_under_20_ms_while_a_site_catches_up` runs `drill rejoin` as [a long run](../../CONTRIBUTING.md#build-and-test), and is expected to fail.

@@ -1,6 +1,6 @@
 # 882 What the fixes cost under rules 8
 
-**`4a1c57bf` and `27089529` had the [clock probes](../decisions/790-a-leader-probes-a-peers-clock.md), which are now undone,** so their figures are not today's. The code without them was not measured under rules 8.
+**`4a1c57bf` and `27089529` had the [clock probes](../decisions/790-a-leader-probes-a-peers-clock.md), which are now undone,** so their figures are not today's. [940](940-the-fixes-at-full-size.md) measures the code without them.
 
 With them, p50 was 2.4 floors, against 1.9 at `45a28ac3`. All three benchmarks of `4a1c57bf` missed 20 ms in their worst 10 s, and three of its seven drills missed a limit. No run had a violation.
 
