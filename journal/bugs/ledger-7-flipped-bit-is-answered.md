@@ -1,6 +1,6 @@
 # ledger-7: A node with one flipped bit in a balance answers from it
 
-**Status:** Partly fixed, as far as the fault model goes. Check values follow a call from the API to the log, through its execution, and back to the API. A flip outside them can still reach a client.
+**Status:** Partly fixed. Check values follow a call from the API to the log, through its execution, and back to the API. A flip outside them can still reach a client.
 
 **Found by:** The reviewing models of `eb8aab4`.
 

@@ -43,7 +43,8 @@ The cost, only before rules 6, is that a lone site which is paused with the witn
 We first demanded a quorum under any rules. `only_site_and_the_witness_wake_one_after_another` then waited in 8 of 10 runs, although with wide quorums it is safe to serve.
 
 ## What remains
-Neither of these has been shown. The witness assumes wide quorums unless every live replica has just told it of earlier rules, so one that freezes just as a node starts may still take one replica's word.
+None of these has been shown. The witness assumes wide quorums unless every live replica has just told it of earlier rules, so one that freezes just as a node starts may still take one replica's word.
+So may one that was cut off from every replica before it froze, or one whose freeze only a peer's clock shows. A fix to try is to remember the last rules that a replica really reported.
 
 A replica of site B that has run on may also mislead the witness under any rules, if it answered site A's pings but stored nothing. A script with a hung disk did not show that, because such a node falls silent.
 

@@ -11,7 +11,7 @@
 **Fix.** The command also reads each site's own views. If no node of a site sees the witness, it counts neither on that site alone nor on the witness's vote for both.
 At first a site that gave no answer passed this check, as a reviewing model saw. Silence now counts as no link. If a site is down, only the other's answer is needed.
 
-**What remains.** A node has only its own view, so it still takes such a revocation over HTTP. The command misses a cut between the other site's own machines.
+**What remains.** A node has only its own view, so it still takes such a revocation over HTTP. The command misses a cut between the other site's own machines. By reading, it also counts on a link to the witness that only the revoked node has.
 `meridian evict` has the same gap, but an eviction that cannot work does not take effect.
 
 **Tests.** `the_command_revokes_no_needed_node_while_the_other_site_cannot_reach_the_witness` and `the_command_counts_on_no_site_that_does_not_answer_it`, on real processes.

@@ -13,6 +13,6 @@
 If it believed its replicas, one operator could again revoke all the others there. That is worse than this refusal, so the fix of security-911 stays.
 The rule would have to travel with the policy, as for [security-931](security-931-a-node-that-is-behind-takes-the-rule-for-off.md).
 
-**Way out.** `meridian certs issue --operator NAME` needs no node. Repeat the revocation with `--as NAME`, before you ask for any other.
+**Way out.** `meridian certs issue --operator NAME` needs no node. Repeat the revocation with `--as NAME`, before you ask for any other. That worked for nodes. For members it failed in our one try, in which a later request had replaced the first.
 
 **Test.** `without_the_rule_one_operator_revokes_at_a_site_that_was_catching_up` is expected to fail, and first takes the way out. It races the catch-up, so it is among the long tests, which CI leaves out.

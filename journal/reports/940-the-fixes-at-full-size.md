@@ -54,7 +54,7 @@ The second `bench` of `f78ea0c1` exited with 1. The third of `45a28ac3` did not,
 
 ## The second machine
 
-Each round ran two benchmarks of confirmed payments, and then these drills. The machine's hour ended early in the third round of `f78ea0c1`, so **that commit has two runs of each.**
+Each round ran two benchmarks of confirmed payments, and then these drills. We ran out of time in the third round of `f78ea0c1`, so **that commit has two runs of each.**
 
 | | `45a28ac3` | `f78ea0c1` |
 |---|---|---|
