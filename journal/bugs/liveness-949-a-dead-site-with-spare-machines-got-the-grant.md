@@ -18,5 +18,7 @@ Only machines that hold a replica count. They are also the ones that would have 
 ## Test
 `site_with_spare_machines_that_has_just_died_gets_no_grant` has production's intervals, and a threshold of 20 to 25 ms. It failed with 15 of 30 seeds before the fix, and passes with 60. The first seed passes too.
 
+Only the simulator has shown the bug. A model that tried real processes saw it in none of 51 labs before the fix, and none of 50 after. Slow sites were still evicted.
+
 ## Cost
 None is known. No format or message changes.

@@ -38,13 +38,16 @@ a1 and a2 settled it beside site B while a3 and the witness were away, went back
 
 Before rules 6, the witness now needs rejoined replicas that meet every majority. `two_voters_go_back_beside_a_frozen_witness_before_the_rules_are_switched` lost the transfer in every run without that.
 With it, the ledger waits for site B, on real processes too.
-The cost, only before rules 6, is that a lone site which is paused with the witness, and wakes one machine at a time, can wait for the dead site.
+The cost, only before rules 6, is that a lone site which is paused with the witness, and wakes one machine at a time, can wait for the dead site. On real processes it did in 7 of 7 runs.
 
 We first demanded a quorum under any rules. `only_site_and_the_witness_wake_one_after_another` then waited in 8 of 10 runs, although with wide quorums it is safe to serve.
 
 ## What remains
-None of these has been shown. The witness assumes wide quorums unless every live replica has just told it of earlier rules, so one that freezes just as a node starts may still take one replica's word.
-So may one that was cut off from every replica before it froze, or one whose freeze only a peer's clock shows. A fix to try is to remember the last rules that a replica really reported.
+The witness assumes wide quorums unless every live replica has just told it of earlier rules. So before rules 6, one that is cut off for 300 ms and then freezes still takes one replica's word.
+A model that read the fix suspected that, and another lost a transfer so on real processes, in 3 of 3 runs. `witness_is_cut_off_and_then_freezes_before_the_rules_are_switched` is expected to fail, and does with 2 of 12 seeds.
+We had no time for a fix. One to try is to remember the last rules that a replica really reported. Switching the rules ends the risk.
+
+The rest has not been shown. The same may follow if the witness freezes just as a node starts, or if only a peer's clock shows its freeze.
 
 A replica of site B that has run on may also mislead the witness under any rules, if it answered site A's pings but stored nothing. A script with a hung disk did not show that, because such a node falls silent.
 

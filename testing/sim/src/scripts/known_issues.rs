@@ -12,6 +12,7 @@ use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, take_snapshot_after, take_snapshots_after,
 };
 use super::helpers::P0;
+use super::lost_time::freeze_the_witness_and_put_two_voters_back;
 use super::power_losses::power_fails_and_the_witness_loses_its_last_writes;
 use super::recoveries::{has_given_up_commits, recover};
 use crate::clock::ms;
@@ -43,6 +44,7 @@ macro_rules! known_issues {
 known_issues![
     power_fails_during_a_grant_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
     lone_site_goes_back_beside_a_witness_that_has_missed_everything => "without the committed entry",
+    witness_is_cut_off_and_then_freezes_before_the_rules_are_switched: ProductionRoles & FirstRules => "without the committed entry",
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
     node_that_is_behind_does_not_take_the_two_person_rule_for_off => "takes the rule for off",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
@@ -232,6 +234,16 @@ fn lone_site_goes_back_beside_a_witness_that_has_missed_everything(world: &mut W
     world.reconnect(A, W);
     world.start(A);
     world.expect_refusal_at(A);
+}
+
+/// A witness that hears no replica assumes wide quorums, and so takes the word of a3, which has missed everything.
+fn witness_is_cut_off_and_then_freezes_before_the_rules_are_switched(world: &mut World) {
+    lose_site_b(world);
+    world.stop_load();
+    world.wait(300..=400);
+    world.cut(W, DATA);
+    world.wait(300..=400);
+    freeze_the_witness_and_put_two_voters_back(world);
 }
 
 /// The same disks could be site B's from before it served alone.

@@ -279,6 +279,11 @@ fn two_voters_go_back_beside_a_frozen_witness_before_the_rules_are_switched(worl
     lose_site_b(world);
     world.stop_load();
     world.wait(300..=400);
+    freeze_the_witness_and_put_two_voters_back(world);
+}
+
+/// Site B must be down, and the load stopped.
+pub(super) fn freeze_the_witness_and_put_two_voters_back(world: &mut World) {
     world.pause(W, ms(5000));
     world.cut(W, DATA);
     world.back_up();
