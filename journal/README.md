@@ -869,6 +869,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-660](bugs/replication-660-a-restarted-witness-waited-for-a-dead-voter.md) | With one machine left in a site, a restart of the witness stopped the ledger | Fixed |
 | [replication-900](bugs/replication-900-a-frozen-witness-vouched-for-old-disks.md) | A witness that froze while a site was down vouched for the other site's old disks | Partly fixed |
 | [replication-920](bugs/replication-920-three-frozen-voters-wait-for-a-dead-learner.md) | With one machine dead, freezes of three voters make the ledger wait for it | Open |
+| [replication-956](bugs/replication-956-a-site-dies-beside-a-frozen-witness.md) | The ledger waits for a site that died while the witness was frozen | Open |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |

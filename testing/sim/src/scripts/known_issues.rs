@@ -63,6 +63,7 @@ known_issues![
     site_dies_just_after_a_learner_of_the_other_has_got_a_vote: ProductionRoles => "partitions settle transfers and",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
+    site_dies_while_the_witness_is_frozen => "partitions settle transfers and",
     three_voters_freeze_while_a_learner_is_dead: ProductionRoles => "partitions settle transfers and",
     site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
     link_that_flaps_briefly_costs_one_pause => "flaps have each held a transfer up",
@@ -125,6 +126,15 @@ fn three_voters_freeze_while_a_learner_is_dead(world: &mut World) {
     world.pause(A1 | A2 | W, ms(1500));
     world.wait(3000..=3100);
     world.expect_reason(B1, "b3 to");
+    world.expect_service();
+}
+
+/// The witness begins again when it wakes, and then cannot tell what the dead site had committed with it.
+fn site_dies_while_the_witness_is_frozen(world: &mut World) {
+    world.pause(W, ms(1800));
+    world.wait(300..=400);
+    world.kill(B);
+    world.wait(3000..=3100);
     world.expect_service();
 }
 
