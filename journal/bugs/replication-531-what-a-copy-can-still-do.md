@@ -55,4 +55,6 @@ The scripts that revert a machine across a cut no longer excuse early times, and
 `leader_that_is_reverted_with_its_wall_clock_gives_no_early_time` passed 30 of 30 seeds with the probes, and is expected to fail without them.
 
 `two_reverted_machines_are_all_that_two_quorums_share` and `timers_that_all_stand_still_together_give_no_early_time` are expected to fail.
-So are `reverted_machine_and_an_old_disk_are_all_that_two_quorums_share`, in which the old disk is a lone site's witness's, and `one_machine_is_reverted_before_the_rules_are_switched`.
+So are `reverted_machine_and_an_old_disk_are_all_that_two_quorums_share`, in which the old disk is a lone site's witness's.
+
+One reverted machine was enough before rules 6. Wide quorums now hold under any rules, which `one_machine_of_a_ledger_that_began_with_the_first_rules_is_reverted` checks.

@@ -87,8 +87,6 @@ pub(crate) enum Order {
     Send(NodeId, Message),
     Propose(Proposal),
     Health(GroupId, ExecutionHealth),
-    /// See [`Replicator::note_rules`].
-    Switched(bool),
     Ask(CallId, Question),
     /// An input that was given to execution, which takes no other until it has been answered.
     Input(Input),

@@ -14,7 +14,6 @@ use replication::{
 };
 
 use crate::Time;
-use crate::early_rules::WIDE_QUORUMS_FROM;
 use crate::handover::{
     Committed, Demand, GroupView, HAND_OVER_EVERY, News, Order, PeerView, Positions, Proposal,
     Round, ToExecution, ToReplication, View,
@@ -30,8 +29,6 @@ pub(crate) struct ReplicatorProxy {
     /// The round of the calls that arrive now, and whether any has.
     round: Round,
     has_arrivals: bool,
-    /// What replication was last told of the rules.
-    is_switched: Option<bool>,
     /// The `made_at` that replication was last told of.
     echoed: Time,
     /// How many bytes of one log replication hands over before it waits to hear that they were taken.
@@ -75,7 +72,6 @@ impl ReplicatorProxy {
             orders: Vec::new(),
             round: Round(1),
             has_arrivals: false,
-            is_switched: None,
             echoed: made_at,
             window_bytes,
         }
@@ -204,17 +200,6 @@ impl ReplicatorProxy {
 
     pub fn set_execution(&mut self, group: GroupId, health: ExecutionHealth) {
         self.order(Order::Health(group, health));
-    }
-
-    /// One replica that has passed the switch is enough.
-    pub fn note_rules(&mut self, rules: ledger::Rules) {
-        self.set_switched(rules >= WIDE_QUORUMS_FROM || self.is_switched == Some(true));
-    }
-
-    pub fn set_switched(&mut self, is_switched: bool) {
-        if self.is_switched.replace(is_switched) != Some(is_switched) {
-            self.order(Order::Switched(is_switched));
-        }
     }
 
     pub fn topology(&self) -> &Arc<Topology> {

@@ -202,7 +202,6 @@ impl World<'_> {
             Message::Replication(_)
             | Message::Copying(_)
             | Message::SiteEvidence(..)
-            | Message::Response(_, node::Response::Rules(_), _)
             | Message::Clock(_) => {}
             _ => check!(!W.has(*to), "{} sent the witness {message:?}", name(*from)),
         }

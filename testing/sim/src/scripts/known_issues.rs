@@ -12,7 +12,6 @@ use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, take_snapshot_after, take_snapshots_after,
 };
 use super::helpers::P0;
-use super::lost_time::freeze_the_witness_and_put_two_voters_back;
 use super::power_losses::power_fails_and_the_witness_loses_its_last_writes;
 use super::recoveries::{has_given_up_commits, recover};
 use crate::clock::ms;
@@ -44,7 +43,6 @@ macro_rules! known_issues {
 known_issues![
     power_fails_during_a_grant_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
     lone_site_goes_back_beside_a_witness_that_has_missed_everything => "without the committed entry",
-    witness_is_cut_off_and_then_freezes_before_the_rules_are_switched: ProductionRoles & FirstRules => "without the committed entry",
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
     node_that_is_behind_does_not_take_the_two_person_rule_for_off => "takes the rule for off",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
@@ -52,7 +50,6 @@ known_issues![
     leader_that_is_reverted_with_its_wall_clock_gives_no_early_time: ProductionRoles => "before its transfer was sent",
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
     reverted_machine_and_an_old_disk_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
-    one_machine_is_reverted_before_the_rules_are_switched: ProductionRoles & FirstRules => "without the committed entry",
     site_that_slowness_has_left_alone_is_destroyed => "site A has taken settled transfers with it",
     lone_site_that_is_cut_from_the_witness_loses_its_leader => "partitions settle transfers and",
     cut_leaves_a_learner_of_the_witnesss_side_on_the_other: ProductionRoles => "partitions settle transfers",
@@ -184,18 +181,6 @@ fn reverted_machine_and_an_old_disk_are_all_that_two_quorums_share(world: &mut W
     world.expect_refusal_at(A3);
 }
 
-/// Two majorities need share only one machine.
-fn one_machine_is_reverted_before_the_rules_are_switched(world: &mut World) {
-    let (snapshot, others) = (quiesce_and_take_snapshot(world, A2), A3 | B2 | B3 | W);
-    world.cut(A1 | A2 | B1, others);
-    world.pay_until_settled(A1);
-    world.pause(A1 | B1, FOR_EVER);
-    world.wait(20..=30);
-    revert(world, snapshot);
-    world.reconnect(A2, others);
-    world.expect_refusal_at(B2);
-}
-
 /// Site B runs throughout, and is only too slow to be waited for.
 fn site_that_slowness_has_left_alone_is_destroyed(world: &mut World) {
     world.impair(A, B, world.queue(ms(600), ms(100)));
@@ -244,16 +229,6 @@ fn lone_site_goes_back_beside_a_witness_that_has_missed_everything(world: &mut W
     world.reconnect(A, W);
     world.start(A);
     world.expect_refusal_at(A);
-}
-
-/// A witness that hears no replica assumes wide quorums, and so takes the word of a3, which has missed everything.
-fn witness_is_cut_off_and_then_freezes_before_the_rules_are_switched(world: &mut World) {
-    lose_site_b(world);
-    world.stop_load();
-    world.wait(300..=400);
-    world.cut(W, DATA);
-    world.wait(300..=400);
-    freeze_the_witness_and_put_two_voters_back(world);
 }
 
 /// The same disks could be site B's from before it served alone.

@@ -10,6 +10,7 @@ use super::duplicates::{
 };
 use super::helpers::P0;
 use super::scripts;
+use super::wide_quorums::try_to_pay;
 use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::{BadDisk, FOR_EVER};
@@ -31,7 +32,8 @@ scripts![
     only_site_and_the_witness_wake_one_after_another,
     site_goes_back_to_before_the_witness_froze,
     lone_site_goes_back_beside_a_witness_that_was_frozen_meanwhile,
-    two_voters_go_back_beside_a_frozen_witness_before_the_rules_are_switched: ProductionRoles & FirstRules,
+    two_voters_go_back_beside_a_frozen_witness: ProductionRoles & FirstRules,
+    two_voters_go_back_beside_a_witness_that_was_cut_off_and_then_froze: ProductionRoles & FirstRules,
     lone_site_goes_back_after_the_frozen_witness_has_heard_from_it,
     lone_site_loses_power_after_the_frozen_witness_has_heard_from_it,
     site_is_frozen_while_the_witness_is_dead,
@@ -273,17 +275,26 @@ fn lone_site_goes_back_beside_a_witness_that_was_frozen_meanwhile(world: &mut Wo
     start_both_sites_on_their_newest_disks(world);
 }
 
-/// a3 runs on, or is frozen beside the witness, and misses everything. With wide quorums, nothing
-/// commits while both are away.
-fn two_voters_go_back_beside_a_frozen_witness_before_the_rules_are_switched(world: &mut World) {
+/// a3 runs on, or is frozen beside the witness, and misses everything. The witness takes its word when it wakes,
+/// which is right only because nothing commits while both are away.
+fn two_voters_go_back_beside_a_frozen_witness(world: &mut World) {
     lose_site_b(world);
     world.stop_load();
     world.wait(300..=400);
     freeze_the_witness_and_put_two_voters_back(world);
 }
 
+fn two_voters_go_back_beside_a_witness_that_was_cut_off_and_then_froze(world: &mut World) {
+    lose_site_b(world);
+    world.stop_load();
+    world.wait(300..=400);
+    world.cut(W, DATA);
+    world.wait(300..=400);
+    freeze_the_witness_and_put_two_voters_back(world);
+}
+
 /// Site B must be down, and the load stopped.
-pub(super) fn freeze_the_witness_and_put_two_voters_back(world: &mut World) {
+fn freeze_the_witness_and_put_two_voters_back(world: &mut World) {
     world.pause(W, ms(5000));
     world.cut(W, DATA);
     world.back_up();
@@ -292,7 +303,8 @@ pub(super) fn freeze_the_witness_and_put_two_voters_back(world: &mut World) {
         world.pause(A3, ms(5000));
     }
     world.start(B);
-    world.pay_until_settled(A1);
+    world.wait_about_a_second();
+    check!(!try_to_pay(world, A1), "two machines of a lone site settle without the witness");
     world.kill(DATA - A3);
     (A1 | A2).iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
     world.run(ms(5000));
@@ -301,12 +313,6 @@ pub(super) fn freeze_the_witness_and_put_two_voters_back(world: &mut World) {
     world.wait(0..=1000);
     world.start(A1 | A2);
     world.run(ms(1200));
-    world.expect_refusal_at(A);
-    world.expect_reason(A1, "site b to say what it has");
-    world.kill(A1 | A2);
-    for node in (A1 | A2).iter() {
-        world.swap_disk(node, BadDisk::Earlier(world.machine(node).volumes.len() - 1));
-    }
     world.repair_links();
     world.start(DATA);
     world.expect_service();

@@ -20,6 +20,7 @@ use crate::world::World;
 
 scripts![
     reverted_voter_meets_only_peers_that_it_never_answered_since: ProductionRoles,
+    one_machine_of_a_ledger_that_began_with_the_first_rules_is_reverted: ProductionRoles & FirstRules,
     reverted_voters_peers_freeze_before_they_tell_of_its_answers,
     reverted_voter_votes_before_the_news_of_its_answers_arrives: ProductionRoles,
     reverted_voter_takes_over_with_its_site: ProductionRoles,
@@ -34,7 +35,6 @@ scripts![
     witness_that_hears_both_sites_restarts_after_the_holder_has_lost_a_machine,
     learner_that_was_cut_off_stands_in_for_a_voter_without_the_witness: ProductionRoles,
     learner_is_cut_from_its_neighbours_and_then_the_other_site_dies: ProductionRoles,
-    majority_is_enough_until_the_rules_are_switched: ProductionRoles & FirstRules,
     learner_that_has_returned_stands_in_for_a_voter_without_the_witness: ProductionRoles,
     reverted_leader_gives_no_early_settlement_time: ProductionRoles,
     leader_that_is_reverted_by_any_short_time_gives_no_early_one: ProductionRoles,
@@ -43,15 +43,14 @@ scripts![
     site_whose_learner_has_crashed_takes_over_after_a_long_absence_of_the_witness: ProductionRoles,
     learner_that_was_cut_off_stands_in_soon_after_the_witness_has_crashed: ProductionRoles,
     slow_learner_stands_in_for_a_voter_without_the_witness: ProductionRoles,
-    machine_dies_and_then_the_other_site_before_the_rules_are_switched: ProductionRoles & FirstRules,
-    site_that_lacks_a_machine_serves_alone_on_request_before_the_rules_are_switched: FirstRules,
-    grant_goes_to_the_whole_site_just_after_the_rules_are_switched: FirstRules,
+    site_that_lacks_a_machine_serves_alone_on_request,
+    grant_goes_to_the_whole_site,
     witness_restarts_while_a_site_has_one_machine_left,
     witness_that_has_polled_a_majority_meets_a_leader_with_its_forgotten_acknowledgement: ProductionRoles,
 ];
 
 /// Sends a transfer, and returns whether it has settled in a time that is too short to count as lost.
-fn try_to_pay(world: &mut World, gateway: Nodes) -> bool {
+pub(super) fn try_to_pay(world: &mut World, gateway: Nodes) -> bool {
     (0..3).any(|_| {
         let call = world.pay(gateway);
         world.run_until(ms(250), |world| world.is_answered(call))
@@ -100,6 +99,11 @@ fn reverted_voter_meets_only_peers_that_it_never_answered_since(world: &mut Worl
     let has_settled = revert_a2_after_three_voters_have_an_entry(world, snapshot);
     world.reconnect(A2, others);
     expect_one_side_at_most(world, has_settled, B2);
+}
+
+/// The quorums do not depend on the ledger's rules.
+fn one_machine_of_a_ledger_that_began_with_the_first_rules_is_reverted(world: &mut World) {
+    reverted_voter_meets_only_peers_that_it_never_answered_since(world);
 }
 
 /// b3 has the news, and is back a second after a2.
@@ -267,12 +271,6 @@ fn learner_is_cut_from_its_neighbours_and_then_the_other_site_dies(world: &mut W
     world.expect_service();
 }
 
-/// Until then the witness may be of an earlier release, and give a grant that only a majority could use.
-fn majority_is_enough_until_the_rules_are_switched(world: &mut World) {
-    world.kill(B2 | B3 | W);
-    world.expect_service();
-}
-
 /// Nobody that a1 meets has heard from it since the snapshot. Only its wall clock shows that its timers have gone back.
 fn reverted_leader_gives_no_early_settlement_time(world: &mut World) {
     pay_at_a_reverted_leader(world, 700..=750, |_| {});
@@ -352,17 +350,7 @@ fn slow_learner_stands_in_for_a_voter_without_the_witness(world: &mut World) {
     world.expect_service();
 }
 
-/// No learner can be excused yet, so the witness must know that a majority is enough.
-fn machine_dies_and_then_the_other_site_before_the_rules_are_switched(world: &mut World) {
-    world.kill(B3);
-    world.wait_about_a_second();
-    world.kill(A);
-    world.expect_service();
-}
-
-fn site_that_lacks_a_machine_serves_alone_on_request_before_the_rules_are_switched(
-    world: &mut World,
-) {
+fn site_that_lacks_a_machine_serves_alone_on_request(world: &mut World) {
     world.kill(B3);
     world.restart(W);
     world.wait_about_a_second();
@@ -371,9 +359,8 @@ fn site_that_lacks_a_machine_serves_alone_on_request_before_the_rules_are_switch
     world.expect_service_at(B1);
 }
 
-/// A witness that still went by majorities would give site A a grant that it could not use.
-fn grant_goes_to_the_whole_site_just_after_the_rules_are_switched(world: &mut World) {
-    world.upgrade();
+/// A witness that went by majorities would give site A a grant that it could not use.
+fn grant_goes_to_the_whole_site(world: &mut World) {
     world.kill(A3);
     world.cut(A, B);
     world.expect_service_at(B1);

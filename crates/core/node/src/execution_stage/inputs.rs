@@ -196,11 +196,6 @@ impl ExecutionStage {
                 }
             }
             Message::Clock(_) => {}
-            Message::Response(_, Response::Rules(rules), _)
-                if outbox.me == replicator.topology().witness() =>
-            {
-                self.early_rules.hear(from, rules, outbox.now)
-            }
             Message::Response(barrier, Response::Barrier(epoch), _) => {
                 outbox.barrier_committed(barrier, epoch)
             }

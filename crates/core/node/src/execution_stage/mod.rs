@@ -18,7 +18,6 @@ pub use self::poll::Scope;
 use self::utilisation::Utilisation;
 use crate::clocks::{Clocks, UncheckedSteps};
 use crate::disk::Checkpoint;
-use crate::early_rules::EarlyRules;
 use crate::exchange::Exchange;
 use crate::gateway::{FullQueues, Gateway};
 use crate::offloading::Offloading;
@@ -38,7 +37,6 @@ pub struct ExecutionStage {
     exchange: Exchange,
     clocks: Clocks,
     unchecked_steps: UncheckedSteps,
-    early_rules: EarlyRules,
     /// The latest epoch that the other leaders have been told of, by this node or by one of them.
     announced: Epoch,
     /// The partitions that have moved off this node, and whose replicas have yet to be dropped.
@@ -86,7 +84,6 @@ impl ExecutionStage {
             exchange: Exchange::default(),
             clocks: Clocks::new(incarnation),
             unchecked_steps: UncheckedSteps::default(),
-            early_rules: EarlyRules::default(),
             announced: Epoch::default(),
             leaving: Vec::new(),
             gateway: Gateway::new(config.me, incarnation, config.placement),

@@ -203,11 +203,7 @@ impl ExecutionStage {
         replicas.values_mut().for_each(|replica| {
             replica.tick(replicator, &self.clocks, load, &config.tuning, outbox)
         });
-        let witness = replicator.topology().witness();
-        if config.me == witness {
-            self.early_rules.review(replicator, outbox.now);
-        } else if !replicator.holds_lost_commits() {
-            self.early_rules.tell(replicas, witness, outbox);
+        if config.me != replicator.topology().witness() && !replicator.holds_lost_commits() {
             replicas.values().for_each(|replica| self.exchange.goals.raise(replica.goals()));
             let changed =
                 self.exchange.tick(replicas, replicator, &mut self.clocks, &config.tuning, outbox);

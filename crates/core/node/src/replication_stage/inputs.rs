@@ -38,7 +38,6 @@ impl ReplicationStage {
                 Order::Send(to, message) => self.effects.push(Effect::Send(to, message)),
                 Order::Propose(proposal) => self.proposals.push(proposal),
                 Order::Health(group, health) => self.replicator.set_execution(group, health),
-                Order::Switched(is_switched) => self.replicator.note_rules(is_switched),
                 Order::Ask(call, Question::Status) => self.askers.push((call, Reply::Status)),
                 Order::Ask(call, Question::ChangeMachines(it)) => self.change_machines(call, *it),
                 Order::Input(input) => {

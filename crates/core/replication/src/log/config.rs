@@ -43,7 +43,7 @@ pub enum Control {
     /// The empty entry with which a leader begins its term. It changes only the log's `History`, so
     /// nothing waits for it to take effect.
     Elected { incarnation: u64 },
-    /// The new value of `Voters::excused`. It is logged only from rules 6.
+    /// The new value of `Voters::excused`.
     Excused([bool; 2]),
 }
 

@@ -15,6 +15,7 @@ use super::Replica;
 use super::leader::Leader;
 use crate::cluster_view::ClusterView;
 use crate::log::config::Control;
+use crate::rules::Rule;
 use crate::topology::voters::{NodeSet, Voters};
 use crate::topology::{NodeId, Site};
 
@@ -77,7 +78,7 @@ impl Replica {
         let is_asked = |node| {
             let site = self.group_config.site_of(node);
             site.is_none_or(|site| !(self.group_config.site(site) & voters).is_empty())
-                && cluster.needs_wide_quorums()
+                && cluster.tuning().keeps(Rule::WideQuorums)
         };
         for node in (self.group_config.all() - voters).without(self.me).those(is_asked).iter() {
             self.raft.msgs.push(eraftpb::Message { to: node.0.into(), ..request.clone() });
@@ -164,7 +165,7 @@ impl Replica {
         let is_due =
             |learners| !present.covers(learners) && self.is_excuse_of_use(cluster, learners);
         self.change_excuses(|learners, is_excused| is_excused || is_due(learners))
-            .filter(|_| cluster.is_switched == Some(true) && cluster.needs_wide_quorums())
+            .filter(|_| cluster.tuning().keeps(Rule::WideQuorums))
             .filter(can_commit)
     }
 

@@ -284,7 +284,7 @@ impl World {
                 self.earlier_file.as_ref().filter(|it| it.machine(NodeId(node)).is_some());
             let (topology, tuning) =
                 (earlier.unwrap_or(&self.topology).clone(), self.tuning.clone());
-            let mut replicator = Replicator::start(
+            let replicator = Replicator::start(
                 NodeId(node),
                 topology,
                 tuning,
@@ -293,7 +293,6 @@ impl World {
                 checkpoints,
                 self.now,
             );
-            replicator.note_rules(true);
             let machine = self.machine(node);
             machine.applied = disk
                 .checkpoints
