@@ -33,6 +33,8 @@ const STEPS: [&[Step]; (FORMAT - OLDEST_FORMAT) as usize] = [
     &[],
     // From 20 to 21. The earlier release cannot read this one's checkpoints, or a recovery's note.
     &[],
+    // From 21 to 22. The earlier release knows neither rules 9 nor what the witness now stores.
+    &[],
 ];
 
 /// Whether the directory has data that [`migrate`] would convert.
