@@ -53,6 +53,7 @@ pub async fn discover(
         operator: credentials,
         acting_operator: None,
         history: None,
+        standby: None,
         topology_version: 0,
         filter_memory_mib: None,
         nodes: Vec::new(),

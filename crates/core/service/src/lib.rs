@@ -17,6 +17,7 @@ mod pages;
 mod payments;
 mod roles;
 mod sealed;
+mod standby;
 mod status;
 mod verification;
 mod versions;
@@ -46,6 +47,9 @@ pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage,
 pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResult};
 pub use roles::{Role, Roles};
 pub use sealed::Sealed;
+pub use standby::{
+    PartitionPosition, StandbyPosition, StandbyReport, StandbyStop, standby_operator,
+};
 pub use status::{
     CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, OpenHolds, PartitionStatus,
     Status,

@@ -44,6 +44,8 @@ pub enum Operation {
     ReadBackupSnapshot,
     ReadBackupRecords,
     FinishBackup,
+    /// A standby says what it has. The ledger may need that word before it can serve.
+    ReportStandby,
     ChangeMachines,
     AmendPolicy,
     Upgrade,
@@ -116,6 +118,7 @@ impl Operation {
             | Self::ReadBackupSnapshot
             | Self::ReadBackupRecords
             | Self::FinishBackup => (BackUp, LocalInTouch),
+            Self::ReportStandby => (BackUp, Local),
 
             Self::Note => (RunCluster, AsRead(1)),
             Self::ChangeMachines => (RunCluster, AsRead(256)),

@@ -95,6 +95,7 @@ impl Cluster {
             operator: Credentials::named(&beside("operator"), "operator"),
             acting_operator: None,
             history: None,
+            standby: None,
             topology_version: 0,
             filter_memory_mib: None,
             nodes: nodes.into_iter().map(|plan| plan.lay_out(file)).collect(),

@@ -16,7 +16,7 @@ use uuid::Uuid;
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
 use crate::node::check_layout;
-use crate::{Credentials, Error, History, Loss, Node, Origin, Predecessor, Site};
+use crate::{Credentials, Error, History, Loss, Node, Origin, Predecessor, Site, Standby};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Cluster {
@@ -69,6 +69,9 @@ pub struct Cluster {
     /// The object stores for old records. Without it, the nodes' disks keep the whole history.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<History>,
+    /// The ledger's latest standby. A node adds it to its policy when it starts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<Standby>,
     /// The version of the topology that `nodes` reflects. At version 0, the order of `nodes`
     /// determines each node's number and replicas.
     #[serde(default)]

@@ -46,6 +46,7 @@ mod serial;
 mod sightings;
 mod signature;
 mod size;
+mod standby;
 mod tls;
 
 pub use certificate::Certificate;
@@ -79,6 +80,7 @@ pub use serial::Serial;
 pub use sightings::{Sighting, Sightings};
 pub use signature::{DocumentSigner, DocumentVerifier};
 pub use size::Size;
+pub use standby::Standby;
 pub use tls::anonymous_api_tls;
 
 /// How long before its expiry the warnings about a node's certificate begin. The alert

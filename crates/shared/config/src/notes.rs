@@ -134,6 +134,7 @@ impl Policy {
             drained,
             evicted,
             evict_over_ms,
+            standby,
             recent_acts: _,
         } = self;
         let mut notes = Vec::new();
@@ -158,6 +159,7 @@ impl Policy {
             let what = format!("set the threshold for evicting a slow site to {time}");
             notes.push(of_setting("set_eviction_threshold", it.set, what));
         }
+        notes.extend(standby.filter(|_| *standby != earlier.standby).map(|it| it.note()));
         notes.sort_by_key(|note| note.attribution.at_unix_ms);
         notes
     }

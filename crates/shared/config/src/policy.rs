@@ -17,8 +17,9 @@ use std::time::Duration;
 use ledger::{MemberId, OperatorName};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
-use crate::{RecentActs, Serial, Site};
+use crate::{RecentActs, Serial, Site, Standby};
 
 /// This long after a serving node has a revocation, every other node either has it too, or knows
 /// that it is out of touch and acts for nobody.
@@ -50,6 +51,9 @@ pub struct Policy {
     /// When the witness evicts a site by itself, if an operator has changed that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub evict_over_ms: Option<Versioned<EvictionThreshold>>,
+    /// The latest standby in a far region.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub standby: Option<Standby>,
     #[serde(skip_serializing_if = "RecentActs::is_empty")]
     pub recent_acts: RecentActs,
 }
@@ -80,6 +84,10 @@ pub struct Amendment {
     /// It is 100 until it is set.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub evict_over_ms: Option<EvictionThreshold>,
+    /// The ID of a standby for which the ledger shall wait no more. That is permanent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    pub give_up_standby: Option<Uuid>,
     /// The time with which every node stamps the limits, the drains and the eviction. Without it, a node
     /// uses the time of arrival, so a request that was delayed undoes the changes that overtook it.
     /// It is in Unix milliseconds, and should be later than every `set` that you have read.
@@ -89,8 +97,21 @@ pub struct Amendment {
 
 impl Amendment {
     pub fn only_revokes(&self) -> bool {
-        let Self { revoke: _, force: _, limits, drain, evict, evict_over_ms, at_ms: _ } = self;
-        limits.is_empty() && drain.is_empty() && evict.is_none() && evict_over_ms.is_none()
+        let Self {
+            revoke: _,
+            force: _,
+            limits,
+            drain,
+            evict,
+            evict_over_ms,
+            give_up_standby,
+            at_ms: _,
+        } = self;
+        limits.is_empty()
+            && drain.is_empty()
+            && evict.is_none()
+            && evict_over_ms.is_none()
+            && give_up_standby.is_none()
     }
 }
 
@@ -214,13 +235,22 @@ impl Policy {
 
     /// Whether everything is already as the amendment asks.
     pub fn satisfies(&self, amendment: &Amendment) -> bool {
-        let Amendment { revoke, force: _, limits, drain, evict, evict_over_ms, at_ms: _ } =
-            amendment;
+        let Amendment {
+            revoke,
+            force: _,
+            limits,
+            drain,
+            evict,
+            evict_over_ms,
+            give_up_standby,
+            at_ms: _,
+        } = amendment;
         revoke.iter().all(|&serial| self.is_revoked(serial))
             && limits.iter().all(|(of, it)| self.limits.get(of).is_some_and(|set| set.limit == *it))
             && drain.iter().all(|(of, it)| self.drained.get(of).is_some_and(|set| set.value == *it))
             && evict.is_none_or(|it| self.evicted.is_some_and(|set| set.value == it))
             && evict_over_ms.is_none_or(|it| self.evict_over_ms.is_some_and(|set| set.value == it))
+            && give_up_standby.is_none_or(|id| self.has_given_up(id))
     }
 
     /// The time of the last change of anything but the revocations.
@@ -252,8 +282,16 @@ impl Policy {
             change.set(amendment, Stamp { at_ms: at_ms.min(latest), ..stamp });
             return self.merge(change);
         }
-        let Amendment { revoke: _, force: _, limits, drain, evict, evict_over_ms, at_ms: _ } =
-            amendment;
+        let Amendment {
+            revoke: _,
+            force: _,
+            limits,
+            drain,
+            evict,
+            evict_over_ms,
+            give_up_standby,
+            at_ms: _,
+        } = amendment;
         for (target, limit) in limits {
             let set = stamp.after(self.limits.get(&target).map(|old| old.set));
             self.limits.insert(target, LimitSet { set, limit, lowered_from: None });
@@ -270,6 +308,7 @@ impl Policy {
             let set = stamp.after(self.evict_over_ms.map(|old| old.set));
             self.evict_over_ms = Some(Versioned { set, value });
         }
+        self.merge_standby(give_up_standby.map(|id| Standby::given_up(id, stamp)));
     }
 
     /// What a restored or recovered ledger keeps. Drains and evictions concern only the present machines.
@@ -281,6 +320,7 @@ impl Policy {
             drained: _,
             evicted: _,
             evict_over_ms,
+            standby: _,
             recent_acts: _,
         } = self;
         Self { revoked, limits, evict_over_ms, ..Self::default() }
@@ -299,6 +339,7 @@ impl Policy {
         }
         self.evicted = self.evicted.max(other.evicted);
         self.evict_over_ms = self.evict_over_ms.max(other.evict_over_ms);
+        self.merge_standby(other.standby);
         self.recent_acts.merge(other.recent_acts);
     }
 }

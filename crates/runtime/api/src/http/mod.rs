@@ -21,6 +21,7 @@ mod request;
 mod response;
 mod routes;
 mod second_operator;
+mod standby;
 mod unparsed;
 mod upgrade;
 mod verdicts;

@@ -16,7 +16,9 @@ use axum::response::Response;
 use axum::routing::MethodRouter;
 use config::{Amendment, Policy, PolicyFile, Sightings};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
-use service::{Handling, MachineChange, Operation, Reply, Status, Verification, VerifyRequest};
+use service::{
+    Handling, MachineChange, Operation, Reply, StandbyReport, Status, Verification, VerifyRequest,
+};
 use wire::{Class, Problem};
 
 use super::postings::{DecisionJson, FeedJson, StatementJson};
@@ -24,10 +26,11 @@ use super::proposals::ProposalJson;
 use super::{
     AccountJson, BatchResults, Caller, ErrorResponse, OPENAPI, OpeningResults, Shared,
     TransferResult, admin, backup, certificates, console, health, members, pages, payments, policy,
-    proposals, refuse, request, upgrade, verdicts, verification,
+    proposals, refuse, request, standby, upgrade, verdicts, verification,
 };
 use crate::admin_json::{ChangeResult, Cutoff, CutoffList};
 use crate::audit_json::AuditPage;
+use crate::standby::PolicyToSave;
 
 #[cfg_attr(not(test), expect(dead_code, reason = "a test generates the OpenAPI document"))]
 pub(super) struct Route {
@@ -129,6 +132,8 @@ pub(super) fn all() -> Vec<Route> {
         get("/v1/backup/partitions/{partition}/snapshot", ReadBackupSnapshot, backup::snapshot),
         get("/v1/backup/partitions/{partition}/records", ReadBackupRecords, backup::records)
             .types::<backup::RangeParameters, ()>(),
+        post("/v1/standby/reports", ReportStandby, standby::report)
+            .types::<StandbyReport, PolicyToSave>(),
         get("/v1/certificates", ReadCertificates, certificates::sightings).types::<(), Sightings>(),
         get("/console/views", ViewConsole, console::views).types::<(), console::ConsoleViews>(),
         get("/v1/status", ReadStatus, super::show_status).types::<(), Status>(),

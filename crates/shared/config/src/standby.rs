@@ -1,0 +1,86 @@
+//! How a ledger knows that it has a standby.
+//!
+//! The policy has that knowledge, so it needs no quorum and reaches every node. The ledger's cluster file
+//! has it too, and the standby repeats it with each report. So the ledger still knows after all of its
+//! data disks have gone back to a time before the standby.
+
+use ledger::Note;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{Policy, Stamp, note};
+
+/// A ledger's latest standby. Of two copies the greater is right: a later standby has a greater ID, and
+/// one that was given up stays so.
+#[derive(
+    Clone, Copy, Debug, Deserialize, Eq, JsonSchema, Ord, PartialEq, PartialOrd, Serialize,
+)]
+pub struct Standby {
+    #[schemars(with = "String")]
+    pub id: Uuid,
+    pub is_given_up: bool,
+    /// The ledger that it follows. It follows no successor of that one.
+    #[schemars(with = "String")]
+    pub of: Uuid,
+    pub set: Stamp,
+}
+
+impl Standby {
+    pub fn given_up(id: Uuid, set: Stamp) -> Self {
+        Self { id, is_given_up: true, of: Uuid::nil(), set }
+    }
+
+    /// Several nodes may each be the first to hear of a standby, so the note's ID leaves out the time.
+    pub(crate) fn note(&self) -> Note {
+        let (kind, verb) = match self.is_given_up {
+            true => ("give_up_standby", "give up"),
+            false => ("add_standby", "add"),
+        };
+        note(kind, self.id, self.set, format!("{verb} the standby {}", self.id))
+    }
+}
+
+impl Policy {
+    /// The ID of the standby that follows this ledger, if it has one.
+    pub fn standby_of(&self, ledger: Uuid) -> Option<Uuid> {
+        self.standby.filter(|standby| standby.of == ledger && !standby.is_given_up).map(|it| it.id)
+    }
+
+    /// Whether this standby has been given up, or replaced by a later one.
+    pub fn has_given_up(&self, id: Uuid) -> bool {
+        self.standby.is_some_and(|known| (known.id, known.is_given_up) > (id, false))
+    }
+
+    pub fn merge_standby(&mut self, standby: Option<Standby>) {
+        self.standby = self.standby.max(standby);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Amendment, new_ledger_id};
+
+    #[test]
+    fn a_standby_counts_for_its_own_ledger_until_it_is_given_up_or_replaced() {
+        let (ledger, set) = (new_ledger_id(None), Stamp { at_ms: 9, by: Default::default() });
+        let id = new_ledger_id(Some(ledger));
+        let first = Standby { id, is_given_up: false, of: ledger, set };
+        let mut policy = Policy::default();
+        policy.merge_standby(Some(first));
+        assert_eq!(policy.standby_of(ledger), Some(id));
+        assert_eq!(policy.standby_of(new_ledger_id(Some(ledger))), None);
+
+        let give_up = Amendment { give_up_standby: Some(id), at_ms: Some(1), ..Default::default() };
+        assert!(!policy.satisfies(&give_up));
+        policy.amend(give_up.clone(), set);
+        policy.merge_standby(Some(first));
+        assert!(policy.satisfies(&give_up) && policy.standby_of(ledger).is_none());
+
+        let second = Standby { id: new_ledger_id(Some(id)), ..first };
+        policy.merge_standby(Some(second));
+        policy.amend(give_up, set);
+        assert!(policy.has_given_up(id) && policy.standby_of(ledger) == Some(second.id));
+    }
+}
