@@ -125,6 +125,7 @@ These ten decisions explain the system, and are best read in this order.
 - [360 A record starts only where the ledger says so](decisions/360-a-record-starts-only-where-the-ledger-says.md)
 - [361 Damaged logs are pieced together by their running hashes](decisions/361-damaged-logs-are-pieced-together-by-hash.md)
 - [362 `verify` samples the IDs that do not fit in memory](decisions/362-verify-samples-the-ids-that-do-not-fit.md)
+- [1120 Only a store's own word makes an object missing or rotten](decisions/1120-only-a-stores-own-word-counts.md)
 
 ### Threads and latency
 
@@ -493,7 +494,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-596](bugs/clients-596-a-lost-declined-return-was-paid.md) | After a restore, `meridian return` paid a return that it had reported as declined | Fixed |
 | [clients-742](bugs/clients-742-posts-and-conflicts-were-noted-wrongly.md) | After a restore, `post` paid a lost decline, and `transfer` refused a settled payment | Fixed |
 | [clients-743](bugs/clients-743-a-forbidden-row-charged-a-batch-twice.md) | With one forbidden row, an ordered batch never ended under a rate limit | Fixed |
-| [clients-746](bugs/clients-746-more-forms-of-a-split-number.md) | `batch` misread more forms of a number with a comma in it | Partly fixed |
+| [clients-746](bugs/clients-746-more-forms-of-a-split-number.md) | `batch` misread more forms of a number with a comma in it | Fixed |
 | [clients-750](bugs/clients-750-a-refused-funding-was-made-after-a-restore.md) | After a restore, `accounts fund` made a funding that it had refused for good | Fixed |
 | [clients-810](bugs/clients-810-the-commands-did-not-know-of-a-loss.md) | With a cluster file from an earlier release, the commands paid a lost decline unasked | Fixed |
 | [clients-811](bugs/clients-811-a-wrong-clock-excused-an-old-id.md) | If the restoring host's clock was behind, the commands paid a lost decline unasked | Fixed |

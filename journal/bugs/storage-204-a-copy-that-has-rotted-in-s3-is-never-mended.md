@@ -18,4 +18,4 @@ its other pieces show another history. A read that a store has failed or left un
 `a_copy_that_its_store_fails_to_give_counts_as_damaged_and_is_replaced` and `a_read_that_failed_while_its_store_was_down_makes_no_suspect`.
 
 ## Cost
-A store that fails reads at random may have an intact copy overwritten with the same bytes.
+A store that failed reads at random could have an intact copy overwritten with the same bytes. [Decision 1120](../decisions/1120-only-a-stores-own-word-counts.md) narrows which failures count.

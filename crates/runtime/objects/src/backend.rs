@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{Error, Fault, GROUP_LEN, Location, Name, OBJECT_LEN, folder};
@@ -33,6 +34,9 @@ pub struct Backend {
     store: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
     requests: Arc<Semaphore>,
+    /// The last object about which the store would say nothing. A store may throttle its objects, or a gateway
+    /// lose the route to them, while the label is served as usual.
+    pub(crate) unanswered: Mutex<Option<Name>>,
 }
 
 impl Backend {
@@ -44,7 +48,8 @@ impl Backend {
 
     pub fn new(name: &str, store: Arc<dyn ObjectStore>) -> Self {
         let requests = Semaphore::new(REQUESTS_MAX).into();
-        Self { name: name.into(), is_far: false, store, folder: None, requests }
+        let unanswered = Mutex::default();
+        Self { name: name.into(), is_far: false, store, folder: None, requests, unanswered }
     }
 
     /// Says whether the store is in the other site.
@@ -60,20 +65,33 @@ impl Backend {
         deadline: Duration,
     ) -> Result<Bytes, Fault> {
         let (store, path) = (self.store.clone(), name.path());
-        self.request(deadline, async move {
+        let read = self.request(deadline, async move {
             let options = GetOptions { range: Some(part.into()), ..GetOptions::default() };
-            match store.get_opts(&path, options).await.map_err(Fault::from) {
-                Ok(found) if found.meta.size == OBJECT_LEN => Ok(found.bytes().await?),
+            match store.get_opts(&path, options).await.map_err(Fault::of_read) {
+                Ok(found) if found.meta.size == OBJECT_LEN => {
+                    found.bytes().await.map_err(Fault::of_read)
+                }
                 Ok(_) => Err(Fault::Damaged),
-                Err(Fault::Missing) => Err(Fault::Missing),
+                Err(fault @ (Fault::Missing | Fault::Busy(_))) => Err(fault),
                 // A range beyond the end of a truncated object has no error of its own.
                 Err(fault) => match store.head(&path).await {
                     Ok(found) if found.size != OBJECT_LEN => Err(Fault::Damaged),
                     _ => Err(fault),
                 },
             }
-        })
-        .await
+        });
+        read.await.inspect_err(|fault| self.note_if_unanswered(name, fault))
+    }
+
+    pub(crate) async fn get_whole(&self, name: Name, deadline: Duration) -> Result<Bytes, Fault> {
+        let read = self.get(name.path(), OBJECT_LEN, deadline);
+        read.await.inspect_err(|fault| self.note_if_unanswered(name, fault))
+    }
+
+    fn note_if_unanswered(&self, name: Name, fault: &Fault) {
+        if let Fault::Busy(_) | Fault::Failed(_) = fault {
+            *self.unanswered.lock() = Some(name);
+        }
     }
 
     pub(crate) async fn get(
@@ -84,8 +102,11 @@ impl Backend {
     ) -> Result<Bytes, Fault> {
         let store = self.store.clone();
         self.request(deadline, async move {
-            let found = store.get(&path).await?;
-            if found.meta.size > len_max { Err(Fault::Damaged) } else { Ok(found.bytes().await?) }
+            let found = store.get(&path).await.map_err(Fault::of_read)?;
+            if found.meta.size > len_max {
+                return Err(Fault::Damaged);
+            }
+            found.bytes().await.map_err(Fault::of_read)
         })
         .await
     }

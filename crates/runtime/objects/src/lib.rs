@@ -8,7 +8,7 @@
 //! Invariant: a store is believed about nothing. A read returns bytes that were sealed under this key,
 //! for this name and this offset, or it fails.
 //!
-//! Invariant: no object is deleted, and one is replaced only if it fails authentication or cannot be read.
+//! Invariant: no object is deleted, and one is replaced only if it fails authentication or has rotted.
 //!
 //! | Module | Subject |
 //! |---|---|

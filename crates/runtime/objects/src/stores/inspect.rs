@@ -1,15 +1,22 @@
 //! Reading a named store's copy of an object whole, and judging it.
 //!
 //! Invariant: a copy counts as intact only if all of it has been read from that store, and is authentic. It counts
-//! as damaged only if the store answers otherwise. Anything else says that the store cannot be reached.
+//! as damaged only if the store gives other bytes, or keeps failing to read it while it answers otherwise. Anything
+//! else, such as throttling, says that the store cannot be reached.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::read::SHORT_READ_LEN_MAX;
 use crate::seal::sealed_range;
 use crate::{Backend, CONTENT_LEN, Fault, Name, OBJECT_LEN, Stores};
+
+/// The pauses before a request is repeated for a store that has asked for fewer.
+const BACKOFF_MS: [u64; 3] = [250, 1000, 4000];
+/// How often a piece must prove unreadable before it counts as rotten, so that a broken connection does not.
+const READS_OF_ROT: usize = 3;
 
 /// What some of the stores have under one name.
 pub struct Inspection {
@@ -36,7 +43,9 @@ impl Stores {
             (self.key.cipher(name), Inspection { content: None, faults: Vec::new() });
         for backend in self.backends.iter().filter(|it| stores.contains(&it.name)) {
             let copy = self.wait_for(async {
-                backend.check_label_if_any(&self.key.fingerprint(), self.deadlines.bulk).await?;
+                let fingerprint = self.key.fingerprint();
+                backing_off(|| backend.check_label_if_any(&fingerprint, self.deadlines.bulk))
+                    .await?;
                 self.copy_in(backend, name).await
             });
             let fault = match copy.and_then(|it| cipher.open(&(0..CONTENT_LEN), &it)) {
@@ -63,25 +72,49 @@ impl Stores {
             .map(|it| it.concat())
     }
 
-    /// A store's copy, with zeros for each piece that it fails to give twice although it answers otherwise.
+    /// A store's copy, with zeros for each piece that has rotted.
     ///
-    /// That is how S3 servers and file systems with checksums of their own report rot. The other pieces are
-    /// still needed, because they may show that the copy is another history's, which must not be replaced.
+    /// The other pieces are still needed, because they may show that the copy is another history's, which must
+    /// not be replaced.
     pub(super) async fn copy_in(&self, backend: &Backend, name: Name) -> Result<Bytes, Fault> {
-        let deadline = self.deadlines.bulk;
-        let whole = backend.get(name.path(), OBJECT_LEN, deadline).await;
-        let Err(Fault::Failed(_)) = whole else { return whole };
+        let whole = backing_off(|| backend.get_whole(name, self.deadlines.bulk)).await;
+        let Err(Fault::Unreadable(_)) = whole else { return whole };
         let mut copy = Vec::with_capacity(OBJECT_LEN as usize);
-        for piece in pieces().map(|it| sealed_range(&it)) {
-            match backend.get_part(name, piece.clone(), deadline).await {
-                Ok(bytes) => copy.extend_from_slice(&bytes),
-                Err(Fault::Failed(_)) => self.reach(backend).await?,
-                Err(fault) => return Err(fault),
-            }
+        for piece in pieces().map(|piece| sealed_range(&piece)) {
+            copy.extend(self.unless_rotten(backend, name, &piece).await?.unwrap_or_default());
             copy.resize(piece.end as usize, 0);
         }
         Ok(copy.into())
     }
+
+    /// A piece has rotted if the store fails to read it again and again, and gives its label each time.
+    async fn unless_rotten(
+        &self,
+        backend: &Backend,
+        name: Name,
+        piece: &Range<u64>,
+    ) -> Result<Option<Bytes>, Fault> {
+        for _ in 0..READS_OF_ROT {
+            match backing_off(|| backend.get_part(name, piece.clone(), self.deadlines.bulk)).await {
+                Err(Fault::Unreadable(_)) => self.reach(backend).await?,
+                read => return read.map(Some),
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Repeats a request, ever more slowly, while the store is busy. No client waits for such a request.
+async fn backing_off<T, F: Future<Output = Result<T, Fault>>>(
+    request: impl Fn() -> F,
+) -> Result<T, Fault> {
+    for pause in BACKOFF_MS {
+        match request().await {
+            Err(Fault::Busy(_)) => tokio::time::sleep(Duration::from_millis(pause)).await,
+            answer => return answer,
+        }
+    }
+    request().await
 }
 
 fn pieces() -> impl Iterator<Item = Range<u64>> {

@@ -46,7 +46,7 @@ impl Stores {
         self.wait_for(join_all(doubts.into_iter().map(async |((store, name), range)| {
             let backend = &self.backends[store];
             if self.reach(backend).await.is_ok()
-                && let Err(Fault::Failed(_)) = self.read_from(backend, name, &range).await
+                && let Err(Fault::Unreadable(_)) = self.read_from(backend, name, &range).await
             {
                 self.suspect(name);
             }
@@ -89,7 +89,7 @@ impl Stores {
                     return Ok(bytes);
                 }
                 Ok(Some((store, Err(fault)))) => {
-                    if let Fault::Failed(_) = fault {
+                    if let Fault::Unreadable(_) = fault {
                         self.doubt(store, name, range);
                     }
                     answers[store] = Err(fault);
@@ -107,7 +107,7 @@ impl Stores {
         order
     }
 
-    async fn read_from(
+    pub(super) async fn read_from(
         &self,
         backend: &Backend,
         name: Name,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::{Error, Fault, GROUP_LEN, Name, Series, Stores};
+use crate::{Backend, Error, Fault, GROUP_LEN, Name, Series, Stores};
 
 /// Longer than the pause between two attempts. After that, another node has taken the uploads over.
 const FAILED_UPLOAD_COUNTS_FOR: Duration = Duration::from_secs(600);
@@ -14,9 +14,16 @@ impl Stores {
         self.ask_all(async |backend| (backend.name.clone(), self.reach(backend).await.err()))
     }
 
-    /// Like [`Self::faults`], but a store that answers and has failed the latest upload has a fault too.
+    /// Like [`Self::faults`], but a store that answers has a fault too if it has failed the latest upload, or
+    /// still says nothing about an object that it was asked for.
     pub fn faults_to_report(&self) -> Vec<(String, Option<Fault>)> {
-        let mut all = self.faults();
+        let mut all = self.ask_all(async |backend| {
+            let fault = match self.reach(backend).await {
+                Ok(()) => self.ask_again(backend).await,
+                Err(fault) => Some(fault),
+            };
+            (backend.name.clone(), fault)
+        });
         if let Some((at, Error::Object { faults, .. })) = &*self.failed_upload.lock()
             && at.elapsed() < FAILED_UPLOAD_COUNTS_FOR
         {
@@ -25,6 +32,13 @@ impl Stores {
             }
         }
         all
+    }
+
+    async fn ask_again(&self, backend: &Backend) -> Option<Fault> {
+        // The read notes the object anew if it fails in the same way.
+        let name = backend.unanswered.lock().take()?;
+        let fault = self.read_from(backend, name, &(0..1)).await.err();
+        fault.filter(|fault| matches!(fault, Fault::Busy(_) | Fault::Failed(_)))
     }
 
     /// Those of these segments that a store lacks, or has with the wrong length. A store that cannot be

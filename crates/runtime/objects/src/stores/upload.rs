@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use object_store::PutMode;
 
-use crate::{Backend, CONTENT_LEN, Error, Fault, Name, OBJECT_LEN, Stores};
+use crate::{Backend, CONTENT_LEN, Error, Fault, Name, Stores};
 
 /// What each store has under one name.
 type Copies = Vec<Result<Bytes, Fault>>;
@@ -88,7 +88,7 @@ impl Stores {
     ) -> Result<(), Fault> {
         backend.claim(&self.key.fingerprint(), self.deadlines.bulk).await?;
         backend.put(name.path(), object.clone(), mode, self.deadlines.bulk).await?;
-        let found = backend.get(name.path(), OBJECT_LEN, self.deadlines.bulk).await?;
+        let found = backend.get_whole(name, self.deadlines.bulk).await?;
         self.key.cipher(name).compare(&found, object)
     }
 }

@@ -6,6 +6,7 @@ mod faulty;
 mod folders;
 mod odd_answers;
 mod s3;
+mod throttling;
 mod users;
 
 use std::time::Duration;

@@ -10,6 +10,14 @@ use crate::{PATIENT, SERIES, stores};
 
 /// A store on loopback, which gives this answer to every request.
 fn store_that(answer: fn(&mut TcpStream) -> io::Result<()>) -> Stores {
+    stores([server("a", move |_, stream| answer(stream))], PATIENT)
+}
+
+/// A server on loopback, which is given the head of each request.
+pub fn server(
+    name: &str,
+    mut answer: impl FnMut(&str, &mut TcpStream) -> io::Result<()> + Send + 'static,
+) -> Backend {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let s3 = S3 {
         endpoint: format!("http://{}", listener.local_addr().unwrap()),
@@ -22,14 +30,15 @@ fn store_that(answer: fn(&mut TcpStream) -> io::Result<()>) -> Stores {
     };
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
-            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-            drop(answer(&mut stream));
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty())).join("\n");
+            drop(answer(&head, &mut stream));
         }
     });
-    stores([Backend::open("a", Location::S3(s3)).unwrap()], PATIENT)
+    Backend::open(name, Location::S3(s3)).unwrap()
 }
 
-fn respond(stream: &mut TcpStream, head: &str, body: &str) -> io::Result<()> {
+pub fn respond(stream: &mut TcpStream, head: &str, body: &str) -> io::Result<()> {
     let len = body.len();
     write!(stream, "HTTP/1.1 {head}\r\nconnection: close\r\ncontent-length: {len}\r\n\r\n{body}")
 }
@@ -91,4 +100,20 @@ fn a_bucket_that_does_not_exist_does_not_pass_for_an_empty_one() {
         respond(stream, "404 Not Found", "<Error><Code>NoSuchBucket</Code></Error>")
     });
     assert!(fault_of(&stores).contains("NoSuchBucket"));
+}
+
+/// A restore would otherwise conclude that the ledger has lost nothing.
+#[test]
+fn a_gateways_404_does_not_pass_for_a_missing_object() {
+    for page in ["404 page not found\n", "", "<html>NoSuchKey is not routed</html>"] {
+        let gateway = server("a", move |_, stream| respond(stream, "404 Not Found", page));
+        let stores = stores([gateway], PATIENT);
+        assert!(stores.tell_of_a_loss(SERIES.ledger).is_err(), "{page}");
+        assert!(!stores.mend(SERIES.name(0)).unwrap_err().is_loss_in(1), "{page}");
+        assert!(fault_of(&stores).contains("404"), "{page}");
+    }
+    let empty = store_that(|stream| {
+        respond(stream, "404 Not Found", "<Error><Code>NoSuchKey</Code></Error>")
+    });
+    assert_eq!(empty.tell_of_a_loss(SERIES.ledger), Ok(false));
 }

@@ -34,7 +34,7 @@ const SHORT_MAX: usize = 10_000;
 #[derive(Default)]
 pub struct Upkeep {
     led: Mutex<Vec<(PartitionId, Watermark)>>,
-    /// The objects that lack a copy, each with its last attempt at mending, if there has been one.
+    /// The objects that may lack a copy, each with its last attempt at mending, if there has been one.
     short: Mutex<BTreeMap<Name, Option<(Instant, objects::Error)>>>,
 }
 
@@ -52,11 +52,14 @@ impl Upkeep {
         };
         let stores: Vec<_> = stores.faults_to_report().into_iter().map(status).collect();
         let short = self.short.lock();
-        let errors = || short.values().flatten().map(|(_, error)| error);
+        let attempts = || short.values().flatten().map(|(_, error)| error);
+        // A throttled read shows no lack of a copy. The store's own status tells of it.
+        let errors = || attempts().filter(|error| !error.is_only_throttling());
+        let throttled = attempts().count() - errors().count();
         let losses = || errors().filter(|it| it.is_loss_in(stores.len()));
         let example = losses().chain(errors()).next().map(ToString::to_string);
         ObjectsStatus {
-            short: short.len() as u64,
+            short: (short.len() - throttled) as u64,
             lost: losses().count() as u64,
             example,
             stores,
