@@ -1,6 +1,6 @@
 # clients-746: `batch` misread more forms of a number with a comma in it
 
-**Status:** Partly fixed. An account with a comma in it can still be misread.
+**Status:** Fixed. The third row is now refused, and so is the sound file with the same bytes: see [decision 1121](../decisions/1121-a-row-with-two-readings-is-refused.md).
 
 **Found by:** Models acting as testers.
 
@@ -16,7 +16,7 @@ Each row was typed by hand, with an unquoted comma in a number and one optional 
 ## Cause
 The check of [clients-512](clients-512-an-amount-with-two-commas.md) looked only after an amount, and took further digits there for a date or a code.
 
-## Fix
+## The first fix
 It also looks at an optional cell before the amount, passes over a remark in brackets or after three digits, and knows a negative exponent.
 
 The third row has the very bytes that a spreadsheet saves for 234 to account 1, with the note 5000. Refusing it would refuse each file that has a short account, an amount of three digits and an invoice number.
@@ -38,7 +38,7 @@ Let both accounts be open, and let the same bank send either file with the same 
 So it pays account 1 in both cases, or refuses the program's sound file.
 
 ## Tests
-The rows are in `clients/rust/tests/client/csv.rs`. The command took the first two kinds before the fix. `a_row_with_a_comma_in_its_account_and_a_cell_too_few_is_refused` is expected to fail.
+The rows are in `clients/rust/tests/client/csv.rs`. The command took the first two kinds before the fix. The third is in `a_row_that_could_be_read_in_two_ways_is_refused`.
 
 ## Cost
 An amount of up to three digits needs quotes if it directly follows a reference or an ignored cell of up to three digits.

@@ -6,6 +6,7 @@
 //! Invariant: no row is dropped, and no cell is read under another column's name, without an error.
 //! The rows move money, so whatever could be read in two ways is refused.
 
+mod readings;
 mod records;
 mod repeats;
 
@@ -17,6 +18,7 @@ use std::path::{Path, PathBuf};
 use encoding_rs_io::DecodeReaderBytes;
 use wire::Problem;
 
+use self::readings::{Readings, Split};
 use self::records::{Field, LineFeeds, ROW_BYTES_MAX, Records};
 pub use self::repeats::Repeats;
 
@@ -51,6 +53,10 @@ pub enum Holds {
     Limit,
     /// Text that may be left out.
     Text,
+    /// A time that may be left out, and so may its column.
+    Time,
+    /// A number of seconds that may be left out, and so may its column.
+    Seconds,
 }
 
 /// A CSV file that has `N` wanted columns. It is read once, a row at a time, so it may be a pipe.
@@ -59,14 +65,18 @@ pub struct CsvFile<const N: usize> {
     records: Records<Box<dyn Read + Send>>,
     header: Vec<String>,
     columns: [Column; N],
+    /// Whether a row has left its [`Holds::Seconds`] empty.
+    lacks_seconds: bool,
+    /// The first row that has a second reading if the rows of this file need no such cell.
+    in_doubt: Option<BadFile>,
 }
 
 #[derive(Clone, Copy)]
 struct Column {
     name: &'static str,
     holds: Holds,
-    /// Its place in the header.
-    at: usize,
+    /// Its place in the header, if it is there.
+    at: Option<usize>,
 }
 
 /// One cell of a wanted column.
@@ -78,6 +88,14 @@ pub struct Cell<'a> {
 type Parser<const N: usize, T> = fn([Cell; N]) -> Result<T, Problem>;
 
 impl Cell<'_> {
+    /// Like [`Self::parse`], but an empty cell, or one whose column the file lacks, gives `None`.
+    pub fn parse_if_any<T>(
+        &self,
+        parse: impl Fn(&str) -> Result<T, Problem>,
+    ) -> Result<Option<T>, Problem> {
+        self.parse(|text| if text.is_empty() { Ok(None) } else { parse(text).map(Some) })
+    }
+
     /// Parses the cell. A problem names the column, and quotes the cell.
     pub fn parse<T>(&self, parse: impl Fn(&str) -> Result<T, Problem>) -> Result<T, Problem> {
         let (Column { name, holds, .. }, text) = (self.column, &*self.field.text);
@@ -94,7 +112,7 @@ impl Cell<'_> {
 }
 
 impl<const N: usize> CsvFile<N> {
-    /// Opens the file, and reads up to its header, which must name each wanted column once.
+    /// Opens the file, and reads up to its header, which must name each needed column, and none twice.
     pub fn open(path: &Path, wanted: [(&'static str, Holds); N]) -> Result<Self, BadFile> {
         let unreadable = |error| BadFile::new(path, None, error);
         let mut text =
@@ -102,12 +120,14 @@ impl<const N: usize> CsvFile<N> {
         let mut start = Vec::new();
         text.by_ref().take(ROW_BYTES_MAX as u64).read_to_end(&mut start).map_err(unreadable)?;
 
-        let names = wanted.map(|(name, _)| name);
+        let is_needed = |holds| !matches!(holds, Holds::Time | Holds::Seconds);
+        let needed = wanted.iter().filter(|&&(_, holds)| is_needed(holds));
+        let names = Vec::from_iter(needed.map(|&(name, _)| name));
         let Header { delimiter, line, cells: header } = Header::likeliest(&start, &names);
-        let mut columns = wanted.map(|(name, holds)| Column { name, holds, at: 0 });
-        for Column { name, at, .. } in &mut columns {
+        let mut columns = wanted.map(|(name, holds)| Column { name, holds, at: None });
+        for Column { name, holds, at } in &mut columns {
             let places: Vec<_> = (0..header.len()).filter(|&at| is(&header[at], name)).collect();
-            let [only] = places[..] else {
+            if places.len() > 1 || places.is_empty() && is_needed(*holds) {
                 let problem = format!(
                     "the header must name the columns {}, with commas, semicolons or tabs between \
                      them, but {} has {} column {name}",
@@ -116,19 +136,21 @@ impl<const N: usize> CsvFile<N> {
                     if places.is_empty() { "no" } else { "more than one" },
                 );
                 return Err(BadFile::new(path, Some(line), problem));
-            };
-            *at = only;
+            }
+            *at = places.first().copied();
         }
 
         let records = Records::new(Box::new(Cursor::new(start).chain(text)) as _, delimiter);
-        let mut file = Self { path: path.to_owned(), records, header, columns };
+        let path = path.to_owned();
+        let mut file =
+            Self { path, records, header, columns, lacks_seconds: false, in_doubt: None };
         while file.advance()? && file.records.line < line {
             // Sorting a sheet, or joining two files, can leave rows above the header. Such a row may
             // lack a cell, or have another delimiter.
             let cells: Vec<_> = file.records.fields().filter(|it| !it.is_blank()).collect();
             let pieces = cells.iter().flat_map(|it| it.text.split(DELIMITERS.map(char::from)));
             let numbers = pieces.filter(|it| it.trim_matches([' ', '"']).parse::<i128>().is_ok());
-            if cells.len() >= N || numbers.count() >= 2 {
+            if cells.len() >= names.len() || numbers.count() >= 2 {
                 return Err(file.bad(format!(
                     "this looks like a row and not a title, but is above the header on line {line}"
                 )));
@@ -155,8 +177,8 @@ impl<const N: usize> CsvFile<N> {
             }
             self.check_is_one_line()?;
             self.check_shape()?;
-            self.check_no_sum_is_split(parse)?;
-            let row = parse(self.cells(Some)).map_err(|problem| self.bad(problem))?;
+            self.check_has_one_reading(parse)?;
+            let row = parse(self.cells()).map_err(|problem| self.bad(problem))?;
             self.check_is_not_cut_off()?;
             Ok(Some((self.records.line, row)))
         };
@@ -167,14 +189,18 @@ impl<const N: usize> CsvFile<N> {
         self.records.advance().map_err(|error| self.bad(error))
     }
 
-    /// `place` says where in the row to find the cell of a place in the header, unless that is left out.
-    fn cells(&self, place: impl Fn(usize) -> Option<usize>) -> [Cell<'_>; N] {
-        let field = |at| place(at).and_then(|at| self.records.get(at)).unwrap_or_default();
+    fn cells(&self) -> [Cell<'_>; N] {
+        let field = |at: Option<usize>| at.and_then(|at| self.records.get(at)).unwrap_or_default();
         self.columns.map(|column| Cell { column, field: field(column.at) })
     }
 
     fn column_at(&self, at: usize) -> Option<&Column> {
-        self.columns.iter().find(|it| it.at == at)
+        self.columns.iter().find(|it| it.at == Some(at))
+    }
+
+    /// How many cells the header has, up to its last name.
+    fn named(&self) -> usize {
+        self.header.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1)
     }
 
     /// Even in the header or an ignored column, a cell with a line break may have swallowed rows.
@@ -189,9 +215,9 @@ impl<const N: usize> CsvFile<N> {
     /// Without such columns, empty cells at the end of a row are harmless.
     fn check_shape(&self) -> Result<(), BadFile> {
         let Self { records, header, .. } = self;
-        let named = header.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
-        let len = records.len();
-        let fits = if named == N { len >= N } else { len == header.len() };
+        let (named, len) = (self.named(), records.len());
+        let is_all_wanted = (0..named).all(|at| self.column_at(at).is_some());
+        let fits = if is_all_wanted { len >= named } else { len == header.len() };
         if !fits || (named..len).filter_map(|at| records.get(at)).any(|it| !it.is_blank()) {
             let problem = format!("the row has {len} cells, but the header names {named} columns");
             return Err(self.bad(problem));
@@ -199,49 +225,39 @@ impl<const N: usize> CsvFile<N> {
         Ok(())
     }
 
-    /// A row with an unquoted 2,500 or 25,50 has the right number of cells if it also leaves out
-    /// one that it does not need. It is refused if it would be valid when read in that way.
-    fn check_no_sum_is_split<T>(&self, parse: Parser<N, T>) -> Result<(), BadFile> {
-        let is_sum = |it: &&Column| matches!(it.holds, Holds::Money | Holds::Limit);
-        let is_optional = |&at: &usize| self.column_at(at).is_none_or(|it| it.holds == Holds::Text);
-        let unquoted = |at| self.records.get(at).filter(|it| !it.was_quoted).map(|it| it.text);
-        let shifted = |at, sum, left_out: &[usize]| {
-            let shift = left_out.iter().filter(|&&it| sum < at && at < it).count();
-            (!left_out.contains(&at)).then_some(at + shift)
+    /// Refuses a row that is valid too if a comma in it is read as part of a number.
+    ///
+    /// An amount and a short number of seconds always look like one number. So seconds count as something that
+    /// a writer might leave out only in a file that has a row without them, which may be a later row.
+    fn check_has_one_reading<T>(&mut self, parse: Parser<N, T>) -> Result<(), BadFile> {
+        let is_compulsory = |at| {
+            let holds = self.column_at(at).map_or(Holds::Text, |column| column.holds);
+            matches!(holds, Holds::Word | Holds::Number | Holds::Money | Holds::Limit)
         };
-        // Each comma in the sum takes the place of one optional cell.
-        let may_be_split = |sum: usize| {
-            let optional = Vec::from_iter((sum + 1..self.header.len()).filter(is_optional));
-            (1..=optional.len())
-                .take_while(|commas| {
-                    unquoted(sum + commas).is_some_and(|it| may_continue_a_sum(&it))
-                })
-                .any(|commas| parse(self.cells(|at| shifted(at, sum, &optional[..commas]))).is_ok())
-        };
-        // Or the sum's start takes the place of the optional cell before it. A longer number is a reference.
-        let may_start_it = |before: &usize| {
-            is_optional(before)
-                && unquoted(*before).is_some_and(|it| matches!(split_digits(&it), (1..=3, "")))
-                && unquoted(before + 1).is_some_and(|it| may_continue_a_sum(&it))
-        };
-        for &Column { name, at: sum, .. } in self.columns.iter().rev().filter(is_sum) {
-            if self.records.delimiter == b','
-                && let Some(at) = (unquoted(sum).is_some() && may_be_split(sum))
-                    .then_some(sum)
-                    .or_else(|| sum.checked_sub(1).filter(may_start_it))
-                && let (Some(start), Some(end)) = (unquoted(at), unquoted(at + 1))
-            {
-                let (own, neighbour) =
-                    if at == sum { (&start, "next") } else { (&end, "previous") };
-                return Err(self.bad(format!(
-                    "{name} {}: with the {neighbour} cell it reads as one number, {start},{end}. Write \
-                     amounts in minor units with digits only. If the two are separate, put one of \
-                     them in quotes, move a column, or save the file with semicolons",
-                    quote(own)
-                )));
-            }
+        if self.records.delimiter != b',' || (0..self.named()).all(is_compulsory) {
+            return Ok(());
         }
-        Ok(())
+        let fields = Vec::from_iter(self.records.fields().take(self.named()));
+        let second = |may_lack_seconds| {
+            let (columns, is_valid) = (&self.columns, &|cells: [Cell; N]| parse(cells).is_ok());
+            let Split { column, cells } =
+                Readings { fields: &fields, columns, may_lack_seconds, is_valid }.second()?;
+            let number = Vec::from_iter(fields[cells].iter().map(|cell| &*cell.text)).join(",");
+            Some(self.bad(format!(
+                "the row has two readings, because its {column} also reads as one number, {:.100}. \
+                 Write accounts and amounts with digits only, and amounts in minor units. If the cells \
+                 are separate, put one of them in quotes, move a column, or save the file with semicolons",
+                number.escape_debug().to_string()
+            )))
+        };
+        if let Some(doubt) = second(true) {
+            second(false).map_or(Ok(()), Err)?;
+            self.in_doubt.get_or_insert(doubt);
+        }
+        let seconds = self.columns.iter().filter(|column| column.holds == Holds::Seconds);
+        self.lacks_seconds |=
+            seconds.filter_map(|column| column.at).any(|at| fields[at].is_blank());
+        self.in_doubt.take_if(|_| self.lacks_seconds).map_or(Ok(()), Err)
     }
 
     /// A file that was cut off in its last cell looks like a whole one that has no last line end. It is
@@ -254,7 +270,8 @@ impl<const N: usize> CsvFile<N> {
             && match holds {
                 Holds::Word | Holds::Limit => false,
                 Holds::Number | Holds::Money => text != "0",
-                Holds::Text => true,
+                Holds::Time => text.is_empty(),
+                Holds::Text | Holds::Seconds => true,
             }
         {
             return Err(self.bad(format!(
@@ -295,39 +312,6 @@ impl Header {
         }
         best
     }
-}
-
-/// Whether `next` could be the thousands or the decimals of a sum, with any unit after them.
-///
-/// No currency in use has over three decimals, so a longer number is a reference, unless an exponent or a
-/// currency follows it. A lone 0 would not change the sum. Further digits make a date or a code.
-fn may_continue_a_sum(next: &str) -> bool {
-    // A remark in brackets may have any digits.
-    let next = next.strip_suffix(')').and_then(|it| it.split_once('(')).map_or(next, |it| it.0);
-    let (digits, mut rest) = split_digits(next);
-    while digits == 3
-        && let Some((1.., after)) = rest.strip_prefix(['.', ' ', '\'']).map(split_digits)
-    {
-        rest = after;
-    }
-    let unit = rest.trim();
-    let power =
-        unit.strip_prefix(['E', 'e']).map(|it| split_digits(it.trim_start_matches(['+', '-'])));
-    let is_currency = unit.len() == 3 && unit.bytes().all(|it| it.is_ascii_uppercase())
-        || unit.ends_with(|it| matches!(it, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}'));
-    let may_be_unit =
-        !unit.contains(|it: char| it.is_ascii_digit()) && (digits <= 3 || is_currency);
-    // No date begins with three digits.
-    let may_be_remark = digits == 3 && rest.starts_with(' ');
-    digits > 0
-        && next != "0"
-        && (may_be_unit || may_be_remark || matches!(power, Some((1..=2, ""))))
-}
-
-/// Returns how many digits the text begins with, and what follows them.
-fn split_digits(text: &str) -> (usize, &str) {
-    let rest = text.trim_start_matches(|it: char| it.is_ascii_digit());
-    (text.len() - rest.len(), rest)
 }
 
 /// Whether a cell of the header names this column, as `Opening Balance` names `opening_balance`.

@@ -32,6 +32,12 @@ fn a_row_that_could_be_read_in_two_ways_is_refused() {
         ("id,credit,reference,amount\n@,34,2,500\n", 2, "one number, 2,500"),
         ("reference,id,credit,name,amount\n,@,34,25,50\n", 2, "one number, 25,50"),
         ("id,credit,amount,reference\n@,34,25,5\n", 2, "one number, 25,5"),
+        ("id,credit,reference,amount\n@,34,2024,25\n", 2, "one number, 2024,25"),
+        ("id,credit,amount,reference\n@,1,234,5000\n", 2, "credit also reads as one number, 1,234"),
+        ("id,reference,credit,amount\n@,1,234,5000\n", 2, "credit also reads as one number, 1,234"),
+        ("id,credit,amount,reference,note\n@,1,234,567,5000\n", 2, "two readings"),
+        ("id,reference,amount,credit\n@,2,500,3456\n", 2, "one number, 2,500"),
+        ("id,reference,credit,amount\n@,3456,2,500\n", 2, "one number, 2,500"),
         ("id,amount,credit,reference,note\n@,2,500,000,34\n", 2, "one number, 2,500"),
         ("id,credit,amount,reference\n@,34,1250,125\n", 2, "one number, 1250,125"),
         ("id,credit,amount,reference\n@,34,25,50,\n", 2, "one number, 25,50"),
@@ -83,7 +89,6 @@ fn a_row_that_can_be_read_in_only_one_way_is_taken() {
         ("id,credit,amount,reference\n@,34,\"25\",50\n", "50"),
         ("id,credit,amount,reference\n@,34,25,0\n", "0"),
         ("id,credit,amount,reference\n@,34,25,2024\n", "2024"),
-        ("id,credit,reference,amount\n@,34,2024,25\n", "2024"),
         ("id,credit,reference,amount\n@,34,\"2\",25\n", "2"),
         ("id;credit;amount;reference\n@;34;25;50\n", "50"),
         ("id,amount,credit,reference\n@,25,34,INV 1\n", "INV 1"),
@@ -95,6 +100,15 @@ fn a_row_that_can_be_read_in_only_one_way_is_taken() {
         ("\"Payroll\nJanuary\"\n\nreference,id,credit,amount\n\n,@,34,25\r,,,", ""),
     ] {
         assert_eq!(read(text), Ok(vec![(34, 25, reference.into())]), "{text}");
+    }
+    for (text, credit, reference) in [
+        ("id,credit,reference,amount\n@,34,20270117,500\n", 34, "20270117"),
+        ("id,credit,amount,reference\n@,1234,500,20270117\n", 1234, "20270117"),
+        ("id,credit,amount,reference\n@,34,500,INV 7\n", 34, "INV 7"),
+        ("id,credit,amount,reference\n@,34,500,\n", 34, ""),
+        ("id,credit,amount,reference\n@,\"34\",500,20270117\n", 34, "20270117"),
+    ] {
+        assert_eq!(read(text), Ok(vec![(credit, 500, reference.into())]), "{text}");
     }
 }
 
@@ -113,13 +127,29 @@ fn a_quoted_reference_is_kept_exactly() {
     }
 }
 
-mod known_issues {
-    use super::*;
+/// Returns the amount and the seconds of each row.
+fn read_holds(rows: &str) -> Result<Vec<(u64, Option<u32>)>, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, rows).unwrap();
+    let columns = [("credit", Holds::Number), ("amount", Holds::Money), ("hold", Holds::Seconds)];
+    let rows = CsvFile::open(file.path(), columns).unwrap().rows(|[_, amount, hold]| {
+        Ok((amount.parse(text::amount)?.get(), hold.parse_if_any(text::count)?))
+    });
+    rows.map(|row| row.map(|(_, row)| row).map_err(|error| error.to_string())).collect()
+}
 
-    #[test]
-    #[should_panic(expected = "another account is paid")]
-    fn a_row_with_a_comma_in_its_account_and_a_cell_too_few_is_refused() {
-        let row = read("id,credit,amount,reference\n@,1,234,5000\n");
-        assert!(row.is_err(), "another account is paid");
+#[test]
+fn seconds_could_be_an_amounts_end_only_in_a_file_that_has_rows_without_them() {
+    let read = |rows| read_holds(&format!("credit,amount,hold\n{rows}"));
+    assert_eq!(read("2,500,30\n2,25,3600\n"), Ok(vec![(500, Some(30)), (25, Some(3600))]));
+    assert_eq!(read("2,\"500\",30\n2,25,\n"), Ok(vec![(500, Some(30)), (25, None)]));
+    assert_eq!(read_holds("credit,amount\n2,500\n"), Ok(vec![(500, None)]));
+    for (rows, cause) in [
+        ("34,2,500\n34,25,\n", "line 2: the row has two readings"),
+        ("34,25,\n34,2,500\n", "line 3: the row has two readings"),
+        ("34,25,36", "may have been cut off"),
+        ("34,25,", "may have been cut off"),
+    ] {
+        assert!(read(rows).is_err_and(|error| error.contains(cause)), "{rows}");
     }
 }

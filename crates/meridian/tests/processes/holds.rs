@@ -279,6 +279,29 @@ fn a_member_and_the_house_run_their_day_from_the_command_line() {
 }
 
 #[test]
+fn a_batch_file_holds_and_declines_as_its_columns_say() {
+    let dir = lab();
+    let rows =
+        [",600", "2020-01-01T00:00:00Z,600", "2020-01-01T00:00:00Z,", "2200-01-01T00:00:00Z,", ","];
+    let rows =
+        (1..).zip(rows).map(|(number, terms)| format!("{},12,34,{number},{terms}\n", id(number)));
+    let file = format!("id,debit,credit,amount,Deadline,Hold seconds\n{}", String::from_iter(rows));
+    fs::write(dir.path().join("file.csv"), file).unwrap();
+    // A call that a busy machine makes the command repeat is answered as a replay.
+    let sums = || {
+        let (status, report) =
+            dir.spawn("batch file.csv --total 15 --member 7 --cluster lab.json").finish();
+        let sum = |fate: &str| fields(&report["summary"][fate], "sum").parse::<u64>().unwrap();
+        let paid = sum("new") + sum("replayed") + sum("resent");
+        (status, [sum("held") + sum("held_before"), sum("declined"), paid], sum("held"))
+    };
+    let (status, first, _) = sums();
+    assert_eq!((status, first), (Some(1), [1, 5, 9]));
+    assert_eq!(sums(), (Some(1), first, 0));
+    assert_eq!(fields(&dir.get(7, "/v1/accounts/12"), "balance held"), "991 1");
+}
+
+#[test]
 fn an_ordered_payroll_with_references_keeps_its_order_and_its_declines_are_listed_once() {
     let dir = lab();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();

@@ -146,6 +146,28 @@ fn a_file_that_could_pay_wrongly_is_refused_with_the_line_and_the_reason() {
 }
 
 #[test]
+fn nothing_is_sent_if_the_total_differs_or_a_term_would_be_ignored() {
+    let world = World::start();
+    let run = |column: &str, options: &str| {
+        let file = format!("id,debit,credit,amount,{column}\n{ID},1,2,500,soon\n");
+        fs::write(world.cluster.directory().join("payments.csv"), file).unwrap();
+        spawn(&world, &format!("batch payments.csv {options}")).finish()
+    };
+    for (column, options, complaint) in [
+        ("note", "--total 5000", "add up to 500, and --total is 5000"),
+        ("note", "--total 499 --propose", "differ by 1"),
+        ("hold_secs", "", "named like a term"),
+        ("linked", "", "named like a term"),
+        ("deadline", "", "line 2: deadline \"soon\""),
+    ] {
+        let (status, report) = run(column, options);
+        assert_eq!((status, received(&world.nodes)), (Some(2), 0), "{report}");
+        assert!(report["message"].as_str().unwrap().contains(complaint), "{report}");
+    }
+    assert_eq!((run("note", "--total 500").0, world.balance(2)), (Some(0), 500));
+}
+
+#[test]
 fn a_batch_adds_up_what_it_paid_apart_from_what_was_paid_before_and_a_dry_run_pays_nothing() {
     let world = World::start();
     write_payments(&world, &[row(1, 100), row(2, 200)].concat());

@@ -35,20 +35,21 @@ const SPOOL_FAILED: &str = "cannot use a temporary file; set TMPDIR to a directo
     and run the same command again";
 
 const AFTER_HELP: &str = "\
-The file has the columns id, debit, credit and amount. Other columns are ignored. Amounts are whole
-minor units. Each row has a UUID of its own, which is that transfer's idempotency key, so it is safe
-to run the command again with the same file. The summary counts and adds up the rows that this run
-paid, those that were already paid, and those that were not.
+The file has the columns id, debit, credit and amount, and may have deadline and hold_seconds. Other
+columns are ignored, unless one is named like such a term. Amounts are whole minor units. Each row
+has a UUID of its own, which is that transfer's idempotency key, so it is safe to run the command
+again with the same file. The summary counts and adds up the rows that this run paid, those that were
+already paid, those that are holds, and those that were not paid.
 
 A large file takes about 40 bytes of memory for each row, and up to 250 bytes in TMPDIR.
 
 Example:
   meridian batch payroll.csv --dry-run --cluster lab/lab.json
-  meridian batch payroll.csv --cluster lab/lab.json
+  meridian batch payroll.csv --total 1250000 --cluster lab/lab.json
   meridian batch payroll.csv --ordered --cluster lab/lab.json
 
-Exit status: 0 all settled, in this run or before; 1 some declined, conflict or forbidden; 2 not
-sent, or an outcome is unknown.";
+Exit status: 0 all settled or held, in this run or before; 1 some declined, conflict or forbidden;
+2 not sent, or an outcome is unknown.";
 
 /// Send a file of transfers, each exactly once
 #[derive(clap::Args)]
@@ -57,6 +58,10 @@ pub struct Args {
     /// The CSV file of transfers. Nothing is sent if any row is malformed, or any ID is repeated
     #[arg(value_name = "FILE.csv")]
     file: PathBuf,
+    /// The control total: the sum of all the amounts, in minor units, as the file's source gives it.
+    /// Nothing is sent unless the rows add up to it
+    #[arg(long, value_name = "SUM", value_parser = control_total)]
+    total: Option<u128>,
     // Order lets a transfer rely on the earlier ones in its batch. It is off because one transfer
     // that must wait then holds up the rest. Turn it on when it matters which get the funds. See
     // journal/decisions/111-batches-are-independent-and-chains-keep-order.md and
@@ -84,9 +89,14 @@ pub struct Args {
     word: ReconciledArgs,
 }
 
+fn control_total(text: &str) -> Result<u128, &'static str> {
+    wire::text::number(text).ok_or("write it in minor units with digits only: 250000 for 2,500.00")
+}
+
 pub fn run(args: Args) -> Result<Report> {
     let progress = Progress::start();
     let mut file = CheckedFile::read(&args.file, args.references, &progress)?;
+    args.total.map_or(Ok(()), |total| file.check_total(total))?;
     if args.proposing.propose {
         return propose(
             &args.client,
@@ -233,7 +243,7 @@ async fn look_up(
     }
 }
 
-/// A file has no holds, so each of its answers can be told as a plain transfer's.
+/// Tells each answer but `held` as a plain transfer's.
 fn as_plain(answer: PaymentAnswer) -> Reply {
     let PaymentAnswer::Decided { result, replayed } = answer else { return answer.into() };
     let outcome = match result.outcome {

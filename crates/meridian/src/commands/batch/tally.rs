@@ -9,9 +9,9 @@ use std::io::{BufWriter, Seek, Write};
 use anyhow::{Context, Result};
 use api::{TransferResult, admin_json};
 use client::NoAnswer;
-use ledger::{Amount, Outcome, Timestamp};
+use ledger::{Amount, Outcome, StepOutcome, Timestamp};
 use serde_json::json;
-use service::{Reply, RetryReason};
+use service::{PaymentReply, Reply, RetryReason};
 use tempfile::SpooledTempFile;
 use wire::text;
 
@@ -32,6 +32,8 @@ enum Fate {
     New,
     Replayed,
     Resent,
+    Held,
+    HeldBefore,
     Declined,
     OtherTerms,
     PartlyPaid,
@@ -43,10 +45,16 @@ enum Fate {
 }
 
 impl Fate {
-    const ALL: [(Self, &str, &str); 11] = [
+    const ALL: [(Self, &str, &str); 13] = [
         (Self::New, "new", "paid by this run"),
         (Self::Replayed, "replayed", "already paid before this run"),
         (Self::Resent, "resent", "paid once, by this run or an earlier one (an answer was lost)"),
+        (Self::Held, "held", "held by this run, and paid only if the payee posts them"),
+        (
+            Self::HeldBefore,
+            "held_before",
+            "held by an earlier attempt; `meridian lookup` says whether each was posted",
+        ),
         (Self::Declined, "declined", "not paid, and never will be under these IDs"),
         (Self::OtherTerms, "other_terms", TWIN),
         (
@@ -67,6 +75,16 @@ impl Fate {
             Reply::Decided { replayed: false, .. } | Reply::UnknownTransfer => Self::New,
             Reply::Decided { .. } if was_resent => Self::Resent,
             Reply::Decided { .. } => Self::Replayed,
+            Reply::Payment(reply)
+                if let PaymentReply::Decided { result, replayed } = **reply
+                    && result.outcome == StepOutcome::Held =>
+            {
+                if replayed {
+                    Self::HeldBefore
+                } else {
+                    Self::Held
+                }
+            }
             Reply::Conflict => Self::Conflict,
             Reply::NeedsApproval(_) => Self::Unapproved,
             Reply::Forbidden | Reply::DebitNotOpen => Self::Forbidden,
@@ -76,7 +94,7 @@ impl Fate {
     }
 
     fn is_success(self) -> bool {
-        matches!(self, Self::New | Self::Replayed | Self::Resent)
+        matches!(self, Self::New | Self::Replayed | Self::Resent | Self::Held | Self::HeldBefore)
     }
 }
 
