@@ -78,7 +78,7 @@ impl Node {
         let identity =
             Identity { cluster: "load".into(), node: number.to_string(), layout: "even".into() };
         let (dir, partitions) = (dir.join(&identity.node), Vec::from_iter(PLACEMENT.all()));
-        let settings = meridian_store::Settings { filter_bytes: 512 << 20, stores: None };
+        let settings = meridian_store::Settings { filter_bytes: 512 << 20, ..Default::default() };
         let opened =
             Store::open(&dir, &identity, &partitions, Source(source), settings, on_done, |error| {
                 panic!("{error}")

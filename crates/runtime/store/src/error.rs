@@ -98,10 +98,12 @@ pub enum Error {
 impl Error {
     pub(crate) fn disk(dir: &Path, cause: io::Error) -> Self {
         let dir = dir.to_owned();
-        match cause.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full { dir, cause },
-            _ if unknown_format(&cause).is_some() => Self::UnknownFormat { dir, cause },
-            _ => Self::Disk { dir, cause },
+        if is_disk_full(&cause) {
+            Self::Full { dir, cause }
+        } else if unknown_format(&cause).is_some() {
+            Self::UnknownFormat { dir, cause }
+        } else {
+            Self::Disk { dir, cause }
         }
     }
 }
@@ -117,6 +119,10 @@ fn repair(is_sealed: bool) -> &'static str {
 
 pub(crate) fn damage(what: impl ToString) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what.to_string())
+}
+
+pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 pub(crate) fn is_damage(error: &io::Error) -> bool {

@@ -12,7 +12,7 @@ use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 use ledger::{Epoch, PartitionId};
 use node::fallbacks::StoredFallback;
-use replication::disk::{LogWrite, StoredLog};
+use replication::disk::{Entry, LogRead, LogWrite, StoredLog};
 use replication::offline::{UpToDate, clearing};
 use replication::{Applied, GroupId};
 
@@ -55,6 +55,15 @@ pub fn read(dir: &Path) -> Result<Contents, Error> {
     let data_dir = DataDir::unlocked(dir);
     let in_use = data_dir.is_in_use();
     retry_if(in_use, || read_folder(&data_dir)).map(|contents| Contents { in_use, ..contents })
+}
+
+/// Reads some of the witness's entries, which [`read`] leaves on the disk. Each answer ends before any damage.
+pub fn read_entries(dir: &Path, reads: &[LogRead]) -> Result<Vec<Vec<Entry>>, Error> {
+    let data_dir = DataDir::unlocked(dir);
+    let read_all = || -> io::Result<_> {
+        reads.iter().copied().map(Reader::open(&data_dir.log())?.into_reads()).collect()
+    };
+    read_all().map_err(|cause| reading_error(&data_dir, cause))
 }
 
 /// Finds corruption in the body of a checkpoint, or a gap in the archive below it, either of which

@@ -19,6 +19,7 @@ use super::marks::Marker;
 use super::record::{self, Label};
 use super::sector::{self, BODY_LEN, PAGE_LEN, SECTOR_LEN};
 use super::{Log, WITNESS_SEGMENT_LEN_MAX, segment};
+use crate::error::is_disk_full;
 
 /// A buffer that one large write has made longer than this is not kept.
 const BUFFER_LEN_MAX: usize = 8 << 20;
@@ -117,7 +118,21 @@ impl Appender {
             node_state = node_state.or_else(|| log.node_state());
             batch.stream.truncate(entries_len);
             self.add_end(node_state.as_deref(), &mut batch.stream);
-            self.begin_segment(log, segment::len_for(sectors(batch)))?;
+            while let Err(error) = self.begin_segment(log, segment::len_for(sectors(batch))) {
+                if !(log.is_witness && is_disk_full(&error)) {
+                    return Err(error);
+                }
+                // The witness does without this write's entries first, and then without older ones.
+                if !batch.entries.is_empty() {
+                    tracing::error!("the disk is full, so the witness stores only positions");
+                    batch.entries.clear();
+                    batch.stream.drain(..entries_len);
+                } else if !log
+                    .give_up_a_segment(&[self.kept_from, self.last_segment.unwrap_or(0)])?
+                {
+                    return Err(error);
+                }
+            }
         }
         let open = self.open.as_mut().expect("a segment has been begun");
         let start = open.used * BODY_LEN;

@@ -17,6 +17,8 @@ pub struct Contents {
     pub node_state: Option<Vec<u8>>,
     /// Oldest first.
     pub segments: Vec<Segment>,
+    /// See [`witness`](super::witness).
+    pub is_witness: bool,
 }
 
 /// Where some consecutive entries are.
@@ -67,6 +69,7 @@ impl Contents {
     /// `None`. Also returns the groups that have a gap between their checkpoint and their entries.
     ///
     /// It fails as damaged if any of those entries cannot be read. A salvage can then keep the rest.
+    /// The witness's entries stay on the disk.
     pub fn load(
         &self,
         checkpoints: &BTreeMap<GroupId, Option<u64>>,
@@ -74,7 +77,9 @@ impl Contents {
         let listed: Vec<_> = self.manifest.groups.iter().collect();
         let groups = in_parallel(&listed, |&(&group, listed), _| {
             let (mut entries, checkpoint) = (Vec::new(), checkpoints.get(&group).copied());
-            self.locate_from(group, checkpoint.flatten()).read_into(&mut entries)?;
+            if !self.is_witness {
+                self.locate_from(group, checkpoint.flatten()).read_into(&mut entries)?;
+            }
             Ok(StoredGroup { group, state: listed.state.clone(), entries })
         })?;
         let lost_ends = listed.iter().filter_map(|&(&group, it)| Some((group, it.lost_end?)));
@@ -89,6 +94,14 @@ impl Contents {
 }
 
 impl Located {
+    pub fn is_empty(&self) -> bool {
+        self.stretches.is_empty()
+    }
+
+    pub fn up_to_the_gap(self) -> Self {
+        Self { missing: None, ..self }
+    }
+
     /// If an entry is damaged or missing, it stops there and fails.
     pub fn read_into(&self, entries: &mut Vec<Entry>) -> io::Result<()> {
         for stretch in &self.stretches {

@@ -24,11 +24,13 @@ use fs_err::os::unix::fs::FileExt;
 
 use super::manifest::Manifest;
 use super::record::{self, Label, Record};
-use crate::error::damage;
+use crate::error::{damage, is_disk_full};
 use crate::files::sync_dir;
 
 const NODE_STATE: &str = "node-state";
 const LAST_WRITE: &str = "last-write";
+/// The witness makes the two files this long at its start, so that they need not grow on a full disk.
+const RESERVED_LENS: [u64; 2] = [128 << 10, 4 << 10];
 
 /// What the two files say. One that is missing, torn or damaged says nothing.
 pub struct Marks {
@@ -90,6 +92,18 @@ impl Marker {
         let marker =
             Self { node_state: open(NODE_STATE)?, last_write: open(LAST_WRITE)?, state_len: 0 };
         sync_dir(dir).map(|()| marker)
+    }
+
+    /// Does what it can if the disk is full already.
+    pub fn reserve_space(&self) -> io::Result<()> {
+        for (file, wanted) in [&self.node_state, &self.last_write].into_iter().zip(RESERVED_LENS) {
+            let len = file.metadata()?.len();
+            match file.write_all_at(&vec![0; wanted.saturating_sub(len) as usize], len) {
+                Err(error) if is_disk_full(&error) => {}
+                written => written?,
+            }
+        }
+        Ok(())
     }
 
     /// Overwrites the copy in place. If that is torn, the log has the state.

@@ -19,12 +19,14 @@ use super::marks::Marks;
 use super::record::{self, Found, Label, Record};
 use super::sector::{self, BODY_LEN, SECTOR_LEN, Sector};
 use super::segment::{self, Segment};
-use super::{Contents, in_parallel};
+use super::{Contents, in_parallel, witness};
 use crate::error::damage;
 use crate::files::{read_in_steps, write_again};
 
 /// A running node may be in the middle of a sector, or may write faster than the reader reads.
 const READINGS_MAX: usize = 5;
+/// The witness searches its segments from the newest on, until so many have had a whole write.
+const SEARCHED_BY_WITNESS: usize = 2;
 
 pub struct Scan {
     pub contents: Contents,
@@ -57,7 +59,7 @@ struct Searched {
 impl Scan {
     /// Changes nothing, and works while a node is writing.
     pub fn read(dir: &Path) -> io::Result<Self> {
-        let read = || Self::of(Marks::read(dir)?, search_all(dir, false)?);
+        let read = || Self::of(dir, Marks::read(dir)?, search_all(dir, false)?);
         let mut scan = read()?;
         for _ in 1..READINGS_MAX {
             if !scan.was_truncated {
@@ -85,10 +87,10 @@ impl Scan {
             write_again(&path, start..end)?;
             *newest = Searched::of(number, open(&path, true)?, &mut Vec::new())?;
         }
-        Self::of(marks, all)
+        Self::of(dir, marks, all)
     }
 
-    fn of(marks: Marks, mut all: Vec<Searched>) -> io::Result<Self> {
+    fn of(dir: &Path, marks: Marks, mut all: Vec<Searched>) -> io::Result<Self> {
         let newest = all.iter().filter(|it| it.last.is_some()).max_by_key(|it| it.serial());
         let last_segment = newest.map(|it| it.segment.number);
         let manifest = newest.and_then(|it| it.last.as_ref()).map(|it| Manifest::decode(&it.0));
@@ -115,8 +117,10 @@ impl Scan {
             manifest = Manifest::decode(copy)?;
         }
         // A witness that admits a loss still vouches for its grant, but the lost writes may have had a later one.
-        let is_witness = manifest.groups.values().all(|it| it.indexes == (0..0));
-        if was_truncated && is_witness && manifest.node_state.is_some() && !marks.has_node_state() {
+        // That of an earlier release has no mark, and no entries.
+        let is_witness = witness::is_marked(dir)?;
+        let vouches = is_witness || manifest.groups.values().all(|it| it.indexes == (0..0));
+        if was_truncated && vouches && manifest.node_state.is_some() && !marks.has_node_state() {
             return Err(damage("the log's end and the second copy of the grant are both lost"));
         }
         let node_state =
@@ -129,7 +133,7 @@ impl Scan {
         if was_truncated {
             manifest.note_truncation();
         }
-        let contents = Contents { manifest, node_state, segments };
+        let contents = Contents { manifest, node_state, segments, is_witness };
         Ok(Self { contents, unused, last_segment, serial_max, was_truncated, is_mended })
     }
 }
@@ -143,7 +147,26 @@ fn search_all(dir: &Path, is_writable: bool) -> io::Result<Vec<Searched>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         file => Searched::of(*number, file?, buffer).map(Some),
     };
-    Ok(in_parallel(&files, search)?.into_iter().rev().flatten().collect())
+    if !witness::is_marked(dir)? {
+        return Ok(in_parallel(&files, search)?.into_iter().rev().flatten().collect());
+    }
+    let (mut all, mut buffer) = (Vec::<Searched>::new(), Vec::new());
+    for file in &files {
+        match all.iter().filter_map(Searched::serial).nth(SEARCHED_BY_WITNESS - 1) {
+            None => all.extend(search(file, &mut buffer)?),
+            Some(until) => match open(&file.1, is_writable) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                opened => all.push(Searched::not_yet(file.0, opened?, until)?),
+            },
+        }
+    }
+    all.reverse();
+    Ok(all)
+}
+
+/// Searches a segment that the witness's start has passed over.
+pub fn index(number: u32, file: &File, manifest: &Manifest) -> io::Result<Segment> {
+    Ok(Searched::of(number, file.try_clone()?, &mut Vec::new())?.indexed(manifest))
 }
 
 fn open(path: &Path, is_writable: bool) -> io::Result<File> {
@@ -151,6 +174,15 @@ fn open(path: &Path, is_writable: bool) -> io::Result<File> {
 }
 
 impl Searched {
+    fn not_yet(number: u32, file: File, until: u64) -> io::Result<Self> {
+        let len = file.metadata()?.len();
+        let mut segment = Segment::new(number, file, len);
+        segment.unsearched_until = Some(until);
+        let (entries, last, node_state, serials) = Default::default();
+        let (has_damaged_end, is_unused) = (false, false);
+        Ok(Self { segment, entries, last, node_state, serials, has_damaged_end, is_unused })
+    }
+
     fn of(number: u32, file: File, bytes: &mut Vec<u8>) -> io::Result<Self> {
         let len = file.metadata()?.len();
         bytes.resize(len as usize, 0);

@@ -27,6 +27,8 @@ pub struct Segment {
     pub len: u64,
     /// How many sectors have been written.
     pub used: usize,
+    /// Set while the witness has not read this segment, which has no write with a greater number.
+    pub unsearched_until: Option<u64>,
     runs: Vec<Run>,
 }
 
@@ -76,7 +78,13 @@ pub fn len_for(sectors: usize) -> u64 {
 
 impl Segment {
     pub fn new(number: u32, file: File, len: u64) -> Self {
-        Self { number, file: file.into(), len, used: 0, runs: Vec::new() }
+        Self { number, file: file.into(), len, used: 0, unsearched_until: None, runs: Vec::new() }
+    }
+
+    /// Takes the index of the same file, or none if that could not be read.
+    pub fn finish_search(&mut self, searched: Option<Self>) {
+        self.unsearched_until = None;
+        self.runs = searched.map(|segment| segment.runs).unwrap_or_default();
     }
 
     pub fn used_len(&self) -> u64 {
@@ -116,6 +124,12 @@ impl Segment {
 
     /// About how long those entries are. It is 0 only if there are none.
     pub fn live_len(&self, manifest: &Manifest) -> u64 {
+        if let Some(until) = self.unsearched_until {
+            let mut spans = manifest.groups.values().flat_map(|group| group.spans());
+            let may_have_some =
+                spans.any(|(span, origin)| !span.is_empty() && origin.since <= until);
+            return if may_have_some { self.len } else { 0 };
+        }
         let len = |(run, indexes): (&Run, Range<u64>)| {
             run.bytes / run.places.len() as u64 * (indexes.end - indexes.start)
         };

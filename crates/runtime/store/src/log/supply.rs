@@ -88,6 +88,15 @@ impl Supply {
         self.make_ready(&draft)
     }
 
+    /// Makes a segment ready again under a new number, or deletes it if it is damaged.
+    pub fn reuse(&self, segment: Segment, on_step: OnStep) -> io::Result<()> {
+        let path = segment.file.path();
+        if is_reusable(path, 0, on_step)? {
+            return self.make_ready(path);
+        }
+        fs_err::remove_file(path).and_then(|()| sync_dir(&self.dir))
+    }
+
     /// Keeps a segment that holds nothing of use as a spare, or deletes it.
     pub fn free(
         &self,
@@ -140,8 +149,9 @@ fn write_blank(path: &Path, len: u64, step_len: usize, on_step: OnStep) -> io::R
     for start in (0..len as usize).step_by(step_len) {
         pages.clear();
         sector::push_blank(&mut pages, start / SECTOR_LEN, step_len.min(len as usize - start));
-        file.write_all_at(&pages, start as u64)?;
-        file.sync_data()?;
+        // Part of a draft would only keep the last of the disk from a shorter one.
+        let written = file.write_all_at(&pages, start as u64).and_then(|()| file.sync_data());
+        written.inspect_err(|_| drop(file.set_len(0)))?;
         on_step(pages.len())?;
     }
     Ok(())

@@ -18,7 +18,7 @@ use crate::error::{is_bad_copy, is_damage};
 use crate::files::{Reaper, STEP_LEN};
 
 /// Segments grow with the log from this length, so that a small log stays small.
-const SEGMENT_LEN_MIN: u64 = 2 << 20;
+pub const SEGMENT_LEN_MIN: u64 = 2 << 20;
 /// A log with more segments than this is long.
 const SEGMENTS_TOLERATED: usize = 32;
 /// A segment is sparse if its entries fill less than this share of it.
@@ -33,6 +33,12 @@ impl Log {
         // With no segment ready, a pause could make a write wait.
         let on_step =
             &mut |len| if self.supply.is_empty() { control.check() } else { pacer.spend(len) };
+        if self.is_witness {
+            while self.keep_witness_up(reaper, on_step)? {
+                control.check()?;
+            }
+            return Ok(());
+        }
         loop {
             control.check()?;
             let (len, kept_from) = (self.next_segment_len(), self.appender.lock().kept_from);
@@ -58,7 +64,7 @@ impl Log {
         len.next_power_of_two().max(SEGMENT_LEN_MIN).min(self.segment_len_max)
     }
 
-    fn take_free_segment(&self, kept_from: u32) -> Option<Segment> {
+    pub(super) fn take_free_segment(&self, kept_from: u32) -> Option<Segment> {
         let contents = &mut *self.contents.lock();
         let free = contents.segments.iter().position(|it| {
             it.number < kept_from

@@ -24,3 +24,4 @@ mod tears;
 mod unknown_formats;
 mod unreadable;
 mod wire;
+mod witness;
