@@ -168,6 +168,7 @@ These ten decisions explain the system, and are best read in this order.
 - [55 Certificate revocations are a grow-only set that spreads by gossip](decisions/55-revocations-spread-by-gossip.md)
 - [57 The Java and Python clients return an unknown outcome as a value](decisions/57-clients-return-unknown-as-a-value.md)
 - [88 Every answer carries an ordered ledger ID, and a client stops when it changes](decisions/88-ordered-ledger-id-in-every-answer.md)
+- [1100 A request that may lift a restriction names its ledger](decisions/1100-a-lift-names-its-ledger.md)
 - [98 The client shares a `wire` crate with the API, and links no server code](decisions/98-the-client-links-no-server-code.md)
 - [111 Batches are independent by default, and an ordered payroll is logged as one chain](decisions/111-batches-are-independent-and-chains-keep-order.md)
 - [148 A revocation by name ends a generation, and the replacement carries its own admission](decisions/148-revoke-generations-and-not-times.md)
@@ -500,12 +501,12 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [clients-810](bugs/clients-810-the-commands-did-not-know-of-a-loss.md) | With a cluster file from an earlier release, the commands paid a lost decline unasked | Fixed |
 | [clients-811](bugs/clients-811-a-wrong-clock-excused-an-old-id.md) | If the restoring host's clock was behind, the commands paid a lost decline unasked | Fixed |
 | [clients-812](bugs/clients-812-holds-that-ended-unpaid.md) | After a restore, `transfer` placed an ended hold again, or called it paid | Fixed |
-| [clients-813](bugs/clients-813-a-revision-was-used-again.md) | After a restore, a repeated unblock lifted a newer block | Partly fixed |
+| [clients-813](bugs/clients-813-a-revision-was-used-again.md) | After a restore, a repeated unblock lifted a newer block | Fixed |
 | [clients-814](bugs/clients-814-two-commands-misread-a-lookup.md) | `batch --dry-run` called a paid row a conflict, and `lookup` called a funding's ID unknown | Fixed |
 | [clients-815](bugs/clients-815-the-steps-dropped-a-holds-replacement.md) | The steps after a loss left the replacement of a voided hold unpaid | Fixed |
 | [clients-850](bugs/clients-850-lookups-blocked-the-commands.md) | A member's own lookups kept its commands from paying | Fixed |
 | [clients-851](bugs/clients-851-a-stored-answer-hid-a-loss.md) | An answer that the commands had stored from older nodes hid a loss | Fixed |
-| [clients-852](bugs/clients-852-a-repeated-act-undid-a-newer-one.md) | After a restore, an operator's repeated command undid a newer restriction | Partly fixed |
+| [clients-852](bugs/clients-852-a-repeated-act-undid-a-newer-one.md) | After a restore, an operator's repeated command undid a newer restriction | Fixed |
 | [clients-853](bugs/clients-853-the-steps-missed-three-cases.md) | The steps after a loss missed conflicts, lost unblocks and old holds | Fixed |
 | [clients-854](bugs/clients-854-step-3-spared-a-declined-attempt.md) | Step 3 spared the declined later attempt of an open hold | Fixed |
 | [clients-881](bugs/clients-881-a-command-refused-the-repeat-that-it-advised.md) | After a loss, a command refused the repeat that it had advised | Fixed |

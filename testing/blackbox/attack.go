@@ -107,10 +107,20 @@ func (a *Attacker) ask(as *tls.Config, node, request string, ledgers ...string) 
 	return reply
 }
 
+// ledgerFor returns the ledger to name in a request that may lift a restriction. Other requests name none.
+func (a *Attacker) ledgerFor(request string) []string {
+	for _, route := range []string{"/v1/changes", "/unblock", "/approve", "/v1/policy"} {
+		if strings.Contains(request, route) {
+			return []string{readClusterFile(a.file()).ID}
+		}
+	}
+	return nil
+}
+
 // expect requires the reply to have this status, and these fields, which are given as NAME=VALUE. An error must also
 // have a reason and a message.
 func (a *Attacker) expect(who int, node, request string, status int, fields ...string) Reply {
-	reply := a.ask(a.as(who), node, request)
+	reply := a.ask(a.as(who), node, request, a.ledgerFor(request)...)
 	holds := reply.Status == status && (status == 200 || reply.Fields["reason"] != nil && reply.Fields["message"] != nil)
 	for _, field := range fields {
 		name, value, _ := strings.Cut(field, "=")

@@ -53,7 +53,7 @@ func (a *Attacker) exceedARole() {
 // demand repeats a request at any node until its answer is final, and requires this status and reason.
 func (a *Attacker) demand(as *tls.Config, request string, status int, reason any) (reply Reply) {
 	eventually(recoveryMax, func() bool {
-		reply = a.ask(as, pick(a.allBut("witness")), request)
+		reply = a.ask(as, pick(a.allBut("witness")), request, a.ledgerFor(request)...)
 		return (&Call{HTTP: reply.Status}).final()
 	})
 	a.ok(reply.Status == status && reply.Fields["reason"] == reason, request, "wants", status, reason, "and gets", reply)

@@ -60,13 +60,15 @@ class Lab:
         subprocess.run([self.program, *map(str, words), where], check=True, stdout=subprocess.DEVNULL)
 
     def call_once(self, path: str, body: Json | None) -> tuple[int, Json] | None:
-        address = json.loads((self.dir / "lab.json").read_text())["nodes"][0]["api"]
+        lab = json.loads((self.dir / "lab.json").read_text())
+        address = lab["nodes"][0]["api"]
         tls = ssl.create_default_context(cafile=self.dir / "ca.pem")
         tls.load_cert_chain(self.dir / "operator/operator.pem", self.dir / "operator/operator.key")
         connection = http.client.HTTPSConnection(address, context=tls, timeout=10)
         with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
             method, text = ("POST", json.dumps(body)) if body else ("GET", None)
-            connection.request(method, path, text, {"Content-Type": "application/json"})
+            headers = {"Content-Type": "application/json", "Meridian-Ledger": lab["id"]}
+            connection.request(method, path, text, headers)
             response = connection.getresponse()
             if response.status != 503:
                 return response.status, json.load(response)

@@ -53,8 +53,9 @@ public final class ConfirmedPayment {
     var declines = payer.declines(7, start, end).flatMap(page -> page.declines().stream());
     print(declines.map(it -> it.total() + " " + it.reason()));
     payer.openAccount(7, 13).join();
-    int revision = payer.setBlocked(7, 13, true, 0).join();
-    System.out.println("revision " + payer.setBlocked(7, 13, false, revision).join());
+    var ledger = payer.learnLedger();
+    int revision = payer.blockAccount(7, 13, 0).join();
+    System.out.println("revision " + payer.unblockAccount(7, 13, revision, ledger).join());
     var accounts = payer.accounts(7).flatMap(page -> page.accounts().stream());
     print(Stream.concat(Stream.of("accounts"), accounts.map(it -> it.number()).sorted()));
     System.out.println("position " + payer.position(7).join().balance());

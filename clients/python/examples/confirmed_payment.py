@@ -58,8 +58,9 @@ async def main(payer: Client, payee: Client) -> None:
     async for declines in payer.declines(7, start=now - day, end=now + day):
         print(*(f"{it.total} {it.reason.name}" for it in declines.declines))
     await payer.open_account(7, 13)
+    ledger = await payer.learn_ledger()
     revision = await payer.block_account(7, 13, revision=0)
-    print("revision", await payer.unblock_account(7, 13, revision=revision))
+    print("revision", await payer.unblock_account(7, 13, revision=revision, ledger=ledger))
     print("accounts", *sorted([it.number async for page in payer.accounts(7) for it in page.accounts]))
     print("position", (await payer.position(7)).balance)
     async for cutoff in payer.cutoffs():

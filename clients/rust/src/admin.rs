@@ -7,6 +7,7 @@ use ledger::{
     AdminAction, AdminOp, AdminOpId, AuditEntry, Change, CutoffNumber, CutoffReport, Refusal,
 };
 use service::{AUDIT_PAGE_MAX, Call, Reply};
+use uuid::Uuid;
 
 use crate::{CallError, Client, LedgerChanged, NoAnswer};
 
@@ -71,7 +72,15 @@ impl Client {
 
     /// Changes an account or a member. Once the change is done, it applies to every transfer that
     /// is first sent afterwards.
-    pub async fn change(&self, id: AdminOpId, change: Change) -> Result<ChangeAnswer, AdminError> {
+    ///
+    /// `ledger` is the one in which you decided on the change. Store it with the ID: a loss forgets IDs, so a
+    /// repeat could undo a newer change, and the call therefore fails in any other ledger.
+    pub async fn change(
+        &self,
+        id: AdminOpId,
+        change: Change,
+        ledger: Uuid,
+    ) -> Result<ChangeAnswer, AdminError> {
         let accept = |reply| match reply {
             Reply::Changed { refusal: None, replayed } => Some(ChangeAnswer::Done { replayed }),
             Reply::Changed { refusal: Some(reason), replayed } => {
@@ -79,11 +88,12 @@ impl Client {
             }
             _ => None,
         };
-        self.call_as_admin(
-            Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into()),
-            accept,
-        )
-        .await
+        self.pinned_to(ledger)
+            .call_as_admin(
+                Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into()),
+                accept,
+            )
+            .await
     }
 
     /// Returns one page of the audit log's entries after number `after`, oldest first. The page is

@@ -2,6 +2,7 @@
 
 use ledger::{AccountId, LivePosition, MemberId, TimeSpan, Timestamp};
 use service::{AccountList, Call, Cursor, DeclineList, MemberCall, MemberReply, PAGE_MAX, Reply};
+use uuid::Uuid;
 
 use crate::{Client, ReadError};
 
@@ -66,13 +67,18 @@ impl Client {
     }
 
     /// Lifts the member's block that has this revision. An operator's block stays.
+    ///
+    /// `ledger` is the one in which you read the revision. Store the two together: after a loss, the same
+    /// revision can name a newer block, so the call fails in any other ledger.
     pub async fn unblock_own(
         &self,
         member: MemberId,
         account: AccountId,
         block_revision: u32,
+        ledger: Uuid,
     ) -> Result<OwnChangeAnswer, ReadError> {
-        self.call_for(member, MemberCall::Unblock(account, block_revision), changed).await
+        let call = MemberCall::Unblock(account, block_revision);
+        self.pinned_to(ledger).call_for(member, call, changed).await
     }
 
     async fn call_for<T>(

@@ -8,6 +8,7 @@ mod arguments;
 mod bundle;
 mod commands;
 mod cores;
+mod decided_in;
 #[cfg(test)]
 mod documents;
 mod help;

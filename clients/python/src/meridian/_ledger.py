@@ -37,6 +37,14 @@ class Ledger:
         if self.id and self._newest:
             raise LedgerChanged(self.id, self._newest, *_read_loss(self._loss))
 
+    def check_is(self, decided_in: UUID) -> None:
+        """Raises unless this is the ledger in which an act was decided on."""
+        self.id = self.id or decided_in
+        if decided_in < self.id:
+            raise LedgerChanged(decided_in, self._newest or self.id, Loss.UNKNOWN, None)
+        if decided_in > self.id:
+            raise ValueError(f"ledger {decided_in} has not been accepted")
+
     def check_headers(self, metadata: Metadata | None) -> None:
         """Checks a stream's headers or trailers, and raises if they name another ledger."""
         fields = dict(tuple(metadata or ()))

@@ -57,6 +57,7 @@ impl Reply {
             | Self::BatchStopped
             | Self::NeedsApproval(_)
             | Self::NotEnabled
+            | Self::LedgerRequired
             | Self::UnknownAccount
             | Self::UnknownTransfer
             | Self::UnknownCutoff

@@ -42,7 +42,7 @@ pub use history::{HistoryStatus, ObjectsStatus, StoreStatus};
 pub use machines::MachineChange;
 pub use members::{AccountList, DeclineList, MemberCall, MemberReply, OwnRefusal};
 pub use notes::NoteClass;
-pub use operations::{Handling, Operation, OperationSpec, Permission};
+pub use operations::{Handling, Operation, OperationSpec, Permission, Restriction};
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResult};
 pub use roles::{Role, Roles};
@@ -315,6 +315,8 @@ pub enum Reply {
     LacksRole(Role),
     /// The ledger's rules do not have this call yet. It used nothing up.
     NotEnabled,
+    /// The call may lift a restriction, and its request named no ledger. It used nothing up.
+    LedgerRequired,
     /// The caller does not own the account, or the call is for operators only. A forbidden transfer
     /// does not use up its ID.
     Forbidden,

@@ -1,4 +1,5 @@
-//! The table of everything that a caller can ask for: who may ask, and what it costs.
+//! The table of everything that a caller can ask for: who may ask, what it costs, and what it does to a
+//! restriction.
 //!
 //! Invariant: every [`Call`] and every HTTP route is an [`Operation`], and [`Caller::may`] and
 //! [`Permission::role`] alone decide who may start one. No `match` here has a wildcard, so a new call
@@ -6,6 +7,8 @@
 //!
 //! Which accounts a member may touch depends on the ledger, so the gateway decides that, with
 //! [`Caller::acts_for`].
+
+use ledger::{AdminAction, Change, ProposalStep};
 
 use crate::{Call, Caller, MemberCall, PaymentCall, ProposalCall};
 
@@ -20,8 +23,10 @@ pub enum Operation {
     ReadPosition,
     ListAccounts,
     ListDeclines,
-    /// Opens, blocks or unblocks an account in its member's name.
-    ChangeOwnAccount,
+    // These three are done in the member's name.
+    OpenOwnAccount,
+    BlockOwnAccount,
+    UnblockOwnAccount,
     ReadFeed,
     ReadStatement,
     ReadCutoff,
@@ -29,10 +34,17 @@ pub enum Operation {
     ReadStatus,
     ReadOpenApi,
     OpenAccounts,
-    /// Takes a cut-off, or changes an account or a member.
+    /// Takes a cut-off, or funds an account or withdraws from it.
     AdminOp,
-    /// Makes, approves or cancels a proposal.
+    /// Blocks, closes, suspends, sets a limit or a quota to zero, or turns the two-person rule on.
+    Restrict,
+    /// Unblocks, reinstates, or turns the two-person rule off.
+    Release,
+    /// Sets an overdraft limit or a quota to more than zero.
+    SetLimit,
+    /// Makes or cancels a proposal.
     Propose,
+    Approve,
     ReadProposals,
     /// A node records an act in the audit log.
     Note,
@@ -48,6 +60,8 @@ pub enum Operation {
     ReportStandby,
     ChangeMachines,
     AmendPolicy,
+    /// An amendment of the policy is this too, if a rate limit would rise.
+    RaiseRateLimit,
     Upgrade,
     Verify,
 }
@@ -57,6 +71,25 @@ pub enum Operation {
 pub struct OperationSpec {
     pub permission: Permission,
     pub handling: Handling,
+    pub restriction: Restriction,
+}
+
+/// What an operation does to a restriction, such as a block, a suspension or a limit.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Restriction {
+    Untouched,
+    Imposed,
+    Lifted,
+    /// Which of the two depends on the present value, which only the ledger knows.
+    ImposedOrLifted,
+}
+
+impl Restriction {
+    /// Whether the request must name its ledger. A loss forgets IDs, revisions and the numbers of proposals,
+    /// so a node cannot tell a repeat of a lost act from a new one. It would lift a newer restriction.
+    pub fn may_be_lifted(self) -> bool {
+        matches!(self, Self::Lifted | Self::ImposedOrLifted)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -95,36 +128,59 @@ impl Operation {
     pub fn spec(self) -> OperationSpec {
         use Handling::{AsRead, AsTransfer, Local, LocalInTouch};
         use Permission::{BackUp, Inspect, Monitor, Pay, ReadAccounts, RunCluster, RunTreasury};
-        let (permission, handling) = match self {
-            Self::Transfer | Self::FollowUpPayment => (Pay, AsTransfer(1)),
-            Self::ChangeOwnAccount => (Pay, AsTransfer(4)),
+        use Restriction::{Imposed, ImposedOrLifted, Lifted, Untouched};
+        let (permission, handling, restriction) = match self {
+            Self::Transfer | Self::FollowUpPayment => (Pay, AsTransfer(1), Untouched),
+            Self::OpenOwnAccount => (Pay, AsTransfer(4), Untouched),
+            Self::BlockOwnAccount => (Pay, AsTransfer(4), Imposed),
+            Self::UnblockOwnAccount => (Pay, AsTransfer(4), Lifted),
 
-            Self::ReadAccount | Self::LookUpTransfer => (ReadAccounts, AsRead(1)),
-            Self::ReadPosition => (ReadAccounts, AsRead(4)),
-            Self::ReadFeed | Self::ReadStatement | Self::ReadCutoff => (ReadAccounts, AsRead(16)),
-            Self::ListAccounts | Self::ListDeclines => (ReadAccounts, AsRead(16)),
-            Self::ListCutoffs => (ReadAccounts, AsRead(256)),
+            Self::ReadAccount | Self::LookUpTransfer => (ReadAccounts, AsRead(1), Untouched),
+            Self::ReadPosition => (ReadAccounts, AsRead(4), Untouched),
+            Self::ReadFeed | Self::ReadStatement => (ReadAccounts, AsRead(16), Untouched),
+            Self::ListAccounts | Self::ListDeclines => (ReadAccounts, AsRead(16), Untouched),
+            Self::ReadCutoff => (ReadAccounts, AsRead(16), Untouched),
+            Self::ListCutoffs => (ReadAccounts, AsRead(256), Untouched),
 
-            Self::ReadStatus => (Monitor, AsRead(16)),
-            Self::ReadOpenApi => (Monitor, Local),
+            Self::ReadStatus => (Monitor, AsRead(16), Untouched),
+            Self::ReadOpenApi => (Monitor, Local, Untouched),
 
-            Self::OpenAccounts | Self::AdminOp | Self::Propose => (RunTreasury, AsRead(256)),
+            Self::OpenAccounts | Self::AdminOp => (RunTreasury, AsRead(256), Untouched),
+            // A cancellation need not survive a loss, which withdraws every approval.
+            Self::Propose => (RunTreasury, AsRead(256), Untouched),
+            Self::Restrict => (RunTreasury, AsRead(256), Imposed),
+            Self::Release | Self::Approve => (RunTreasury, AsRead(256), Lifted),
+            Self::SetLimit => (RunTreasury, AsRead(256), ImposedOrLifted),
 
-            Self::ReadAuditLog | Self::ReadProposals => (Inspect, AsRead(256)),
-            Self::ViewConsole | Self::ReadCertificates => (Inspect, Local),
-            Self::ReadPolicy => (Inspect, LocalInTouch),
+            Self::ReadAuditLog | Self::ReadProposals => (Inspect, AsRead(256), Untouched),
+            Self::ViewConsole | Self::ReadCertificates => (Inspect, Local, Untouched),
+            Self::ReadPolicy => (Inspect, LocalInTouch, Untouched),
 
             Self::BeginBackupCut
             | Self::ReadBackupSnapshot
             | Self::ReadBackupRecords
-            | Self::FinishBackup => (BackUp, LocalInTouch),
-            Self::ReportStandby => (BackUp, Local),
+            | Self::FinishBackup => (BackUp, LocalInTouch, Untouched),
+            Self::ReportStandby => (BackUp, Local, Untouched),
 
-            Self::Note => (RunCluster, AsRead(1)),
-            Self::ChangeMachines => (RunCluster, AsRead(256)),
-            Self::AmendPolicy | Self::Upgrade | Self::Verify => (RunCluster, LocalInTouch),
+            Self::Note => (RunCluster, AsRead(1), Untouched),
+            Self::ChangeMachines => (RunCluster, AsRead(256), Untouched),
+            Self::AmendPolicy => (RunCluster, LocalInTouch, Imposed),
+            Self::RaiseRateLimit => (RunCluster, LocalInTouch, Lifted),
+            Self::Upgrade | Self::Verify => (RunCluster, LocalInTouch, Untouched),
         };
-        OperationSpec { permission, handling }
+        OperationSpec { permission, handling, restriction }
+    }
+
+    pub fn of_change(change: Change) -> Self {
+        match change {
+            Change::Fund(..) | Change::Withdraw(..) => Self::AdminOp,
+            Change::Block(_) | Change::Close(_) | Change::Suspend(_) => Self::Restrict,
+            Change::Unblock(_) | Change::Reinstate(_) => Self::Release,
+            Change::SetTwoPerson(true) | Change::SetQuota(_, 0) => Self::Restrict,
+            Change::SetTwoPerson(false) => Self::Release,
+            Change::SetLimit(_, limit) if limit.get() == 0 => Self::Restrict,
+            Change::SetLimit(..) | Change::SetQuota(..) => Self::SetLimit,
+        }
     }
 }
 
@@ -149,7 +205,10 @@ impl Call {
             Self::OpenAccounts(..) => Operation::OpenAccounts,
             Self::Status => Operation::ReadStatus,
             Self::ChangeMachines(_) => Operation::ChangeMachines,
-            Self::AdminOp(_) => Operation::AdminOp,
+            Self::AdminOp(op) => match op.action {
+                AdminAction::CutOff => Operation::AdminOp,
+                AdminAction::Change(change) => Operation::of_change(change),
+            },
             Self::Cutoff(_) => Operation::ReadCutoff,
             Self::Audit { .. } => Operation::ReadAuditLog,
             Self::Payment(call) => match **call {
@@ -158,7 +217,10 @@ impl Call {
             },
             Self::PaymentBatch(_) | Self::PaymentChain(_) => Operation::Transfer,
             Self::Proposal(call) => match **call {
-                ProposalCall::Step(..) => Operation::Propose,
+                ProposalCall::Step(_, ProposalStep::Approve(_)) => Operation::Approve,
+                ProposalCall::Step(_, ProposalStep::Propose { .. } | ProposalStep::Cancel(_)) => {
+                    Operation::Propose
+                }
                 ProposalCall::Read(_) => Operation::ReadProposals,
             },
             Self::Signed(signed) => signed.1.operation(),
@@ -168,9 +230,9 @@ impl Call {
                 MemberCall::Position => Operation::ReadPosition,
                 MemberCall::Accounts { .. } => Operation::ListAccounts,
                 MemberCall::Declines { .. } => Operation::ListDeclines,
-                MemberCall::Open(_) | MemberCall::Block(..) | MemberCall::Unblock(..) => {
-                    Operation::ChangeOwnAccount
-                }
+                MemberCall::Open(_) => Operation::OpenOwnAccount,
+                MemberCall::Block(..) => Operation::BlockOwnAccount,
+                MemberCall::Unblock(..) => Operation::UnblockOwnAccount,
             },
         }
     }

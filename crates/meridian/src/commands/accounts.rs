@@ -177,7 +177,8 @@ impl BlockArgs {
              taking effect twice. Give --revision with the account's block_revision instead"
         );
         let action = own(self.revision);
-        if let Err(error) = operation.check_ledger(matches!(action, OwnAction::Unblock(Some(_))))? {
+        let may_repeat_a_lift = matches!(action, OwnAction::Unblock(Some(_)));
+        if let Err(error) = operation.decided_in.check(&operation.client, may_repeat_a_lift)? {
             return Ok(report_read_error(error.into()));
         }
         change_own(&operation.client, member, *account, action)

@@ -11,6 +11,7 @@ use service::Role;
 
 use crate::admin_op::AdminOpArgs;
 use crate::arguments::ClientArgs;
+use crate::decided_in::DecidedIn;
 use crate::proposing::{ProposeArgs, acts_of, describe, report};
 use crate::report::{Report, remark};
 use crate::runtime::block_on;
@@ -51,6 +52,8 @@ enum Action {
         /// For an import, your own copy of its file. The proposal must be for exactly these rows
         #[arg(long, value_name = "FILE.csv")]
         accounts: Option<PathBuf>,
+        #[command(flatten)]
+        decided_in: DecidedIn,
     },
     /// End a proposal, also one that has been approved. What has been carried out stays
     #[command(after_help = EXAMPLE)]
@@ -102,7 +105,9 @@ pub fn run(Args { action }: Args) -> Result<Report> {
             }
             report(found, show)
         }),
-        Action::Approve { target: Target { proposal, client }, accounts } => {
+        Action::Approve { target: Target { proposal, client }, accounts, decided_in } => {
+            client.cluster_for(Role::Treasury)?;
+            decided_in.check(&client, true)??;
             with(&client, Role::Treasury, async |it| {
                 approve(it, proposal, accounts.as_deref()).await
             })

@@ -180,7 +180,8 @@ pub fn change_own(
                 ("block", client.block_own(member, account, Some(revision(named).await?)).await)
             }
             OwnAction::Unblock(named) => {
-                ("unblock", client.unblock_own(member, account, revision(named).await?).await)
+                let (revision, ledger) = (revision(named).await?, client.ledger().id());
+                ("unblock", client.unblock_own(member, account, revision, ledger).await)
             }
         };
         let OwnChangeAnswer { replayed, block_revision } = answer?;

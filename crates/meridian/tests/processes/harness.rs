@@ -217,7 +217,13 @@ pub fn https_once(
     request: &str,
     body: &str,
 ) -> io::Result<(u16, String)> {
-    let response = io::read_to_string(https_stream(cluster, caller, node, request, "", body)?)?;
+    // Only the routes that may lift a restriction get the cluster file's ledger ID.
+    let may_lift = ["/changes", "/unblock", "/approve", "/confirm", "POST /v1/policy"];
+    let names_ledger = may_lift.iter().any(|route| request.ends_with(route));
+    let header =
+        if names_ledger { format!("meridian-ledger: {}\r\n", cluster.id) } else { String::new() };
+    let response =
+        io::read_to_string(https_stream(cluster, caller, node, request, &header, body)?)?;
     let (head, body) = response.split_once("\r\n\r\n").unwrap();
     Ok((head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned()))
 }

@@ -38,6 +38,7 @@ mod peer_port;
 mod queries;
 mod recovery;
 mod recovery_by_shell;
+mod restrictions;
 mod revocation;
 mod scale;
 mod sentinel;

@@ -21,8 +21,8 @@ pub fn lab_with_examples() -> (TestDir, Document) {
     dir.succeed("certs issue --operator alice --cluster lab.json");
     let propose = "accounts fund 12 --amount 1 --propose --as alice --cluster lab.json";
     until(|| dir.succeed(propose)["proposal"] == "9");
-    let (document, operator) =
-        (Document::fetch(&dir.cluster()), Connection::open(&dir.cluster(), Caller::Operator, "a1"));
+    let (document, cluster) = (Document::fetch(&dir.cluster()), dir.cluster());
+    let operator = Connection::open(&cluster, Caller::Operator, "a1").naming_ledger(cluster.id);
     for example in document.examples() {
         let mut status = 0;
         until(|| {
@@ -45,7 +45,9 @@ fn statuses(document: &Document, line: &Connection, spoil: impl Fn(&mut Example)
 #[test]
 fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
     let (dir, document) = lab_with_examples();
-    let open = |caller, node| Connection::open(&dir.cluster(), caller, node);
+    let open = |caller, node| {
+        Connection::open(&dir.cluster(), caller, node).naming_ledger(dir.cluster().id)
+    };
     let (operator, owner, stranger) =
         (open(Caller::Operator, "b1"), open(member(7), "a2"), open(member(8), "b2"));
     let expect = |line: &Connection, status, spoil: fn(&mut Example)| {
@@ -69,6 +71,7 @@ fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
     });
     expect(&open(Caller::Operator, "witness"), 503, |_| ());
 
+    expect(&Connection::open(&dir.cluster(), Caller::Operator, "b1"), 400, |_| ());
     let (older, newer) =
         ("00000000-0000-0000-0000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff");
     for (ledger, status) in [(older, 412), (newer, 412), ("latest", 400)] {

@@ -11,7 +11,7 @@ use crate::backups::{ELSEWHERE, TAKE, three_banks};
 use crate::harness::{TestDir, https, member, until};
 use crate::recovery::{ask, lab};
 
-fn yes(dir: &TestDir, words: &str) -> Value {
+pub fn yes(dir: &TestDir, words: &str) -> Value {
     dir.succeed(&format!("{words} --cluster lab.json"))
 }
 
@@ -194,7 +194,7 @@ fn a_recovery_without_the_witness_keeps_the_revocations_that_its_host_has_made()
 }
 
 /// Loses what `meanwhile` does, by a restore or by a recovery.
-fn lose(dir: &TestDir, by_restore: bool, meanwhile: impl FnOnce()) {
+pub fn lose(dir: &TestDir, by_restore: bool, meanwhile: impl FnOnce()) {
     if by_restore {
         dir.succeed(TAKE);
         meanwhile();
@@ -244,7 +244,10 @@ fn a_loss_neither_turns_the_two_person_rule_off_nor_revives_a_cancelled_approval
         });
         let fund = &format!("{fund} {}", dir.reconciled());
         assert_eq!(ask(&dir, fund)["reason"], "approval_required");
-        yes(&dir, &format!("approvals approve {proposal} --as bob"));
+        // The script that approved it before the loss would otherwise undo the cancellation.
+        let approve = format!("approvals approve {proposal} --as bob");
+        dir.refuse(&format!("{approve} --cluster lab.json"), "give --ledger");
+        yes(&dir, &format!("{approve} --ledger {}", dir.cluster().id));
         yes(&dir, fund);
     }
 }
@@ -420,55 +423,5 @@ mod known_issues {
             json!({ "id": uuid::Uuid::new_v4(), "debit": "1", "credit": "2", "amount": "5" });
         let answer = https(&dir.cluster(), member(7), "a1", "POST /v1/transfers", &body).unwrap().1;
         assert!(answer["outcome"] != "settled", "the blocked account has paid");
-    }
-
-    #[test]
-    #[should_panic(expected = "the old unblock has lifted the newer block")]
-    fn a_members_program_that_names_no_ledger_lifts_no_newer_block_after_a_restore() {
-        let dir = three_banks();
-        let post = |act: &str, body: Value| {
-            let request = format!("POST /v1/members/7/accounts/1/{act}");
-            https(&dir.cluster(), member(7), "a1", &request, &body).unwrap().0
-        };
-        let unblock = || post("unblock", json!({ "block_revision": 1 }));
-        repeat_a_lost_unblock(&dir, || post("block", json!({})), unblock);
-    }
-
-    #[test]
-    #[should_panic(expected = "the old unblock has lifted the newer block")]
-    fn an_operators_program_that_names_no_ledger_lifts_no_newer_block_after_a_restore() {
-        let dir = three_banks();
-        let post = |action: &str, id: uuid::Uuid| {
-            let body = json!({ "id": id, "action": action, "account": "1" });
-            https(&dir.cluster(), Caller::Operator, "a1", "POST /v1/changes", &body).unwrap().0
-        };
-        let id = uuid::Uuid::new_v4();
-        repeat_a_lost_unblock(&dir, || post("block", uuid::Uuid::new_v4()), || post("unblock", id));
-    }
-
-    #[test]
-    #[should_panic(expected = "the old unblock has lifted the newer block")]
-    fn an_operators_program_that_names_no_ledger_lifts_no_newer_suspension_after_a_restore() {
-        let dir = three_banks();
-        let post = |action: &str, id: uuid::Uuid| {
-            let body = json!({ "id": id, "action": action, "member": "7" });
-            https(&dir.cluster(), Caller::Operator, "a1", "POST /v1/changes", &body).unwrap().0
-        };
-        let (suspend, id) = (|| post("suspend", uuid::Uuid::new_v4()), uuid::Uuid::new_v4());
-        repeat_a_lost_unblock(&dir, suspend, || post("reinstate", id));
-    }
-
-    /// `block` and `unblock` act on account 1 or its member, and return the HTTP status.
-    fn repeat_a_lost_unblock(dir: &TestDir, block: impl Fn() -> u16, unblock: impl Fn() -> u16) {
-        let pay = || {
-            let body =
-                json!({ "id": uuid::Uuid::new_v4(), "debit": "1", "credit": "2", "amount": "5" });
-            https(&dir.cluster(), member(7), "a1", "POST /v1/transfers", &body).unwrap().1
-        };
-        lose(dir, true, || assert_eq!([block(), unblock()], [200; 2]));
-        assert_eq!(block(), 200);
-        assert_eq!(pay()["outcome"], "declined");
-        unblock();
-        assert!(pay()["outcome"] != "settled", "the old unblock has lifted the newer block");
     }
 }

@@ -3,7 +3,7 @@
 
 use config::Stamp;
 use ledger::{Note, OperatorName, PaymentStep, StepAction, Transfer};
-use service::{Call, MachineChange, Operation, PaymentCall};
+use service::{Call, MachineChange, PaymentCall, Permission};
 use telemetry::OPERATOR_TARGET;
 use tracing::info;
 use wire::text;
@@ -25,7 +25,7 @@ pub(crate) fn write(operator: OperatorName, call: &Call) {
                 info!(target: OPERATOR_TARGET, act = "step", %operator, id = text::of_id(id), ?step, "an operator sent a payee's step");
             }
         }
-        Call::Member(member, change) if call.operation() == Operation::ChangeOwnAccount => {
+        Call::Member(member, change) if call.operation().spec().permission == Permission::Pay => {
             info!(target: OPERATOR_TARGET, act = "own_account", %operator, %member, ?change, "an operator sent a member's change to its account");
         }
         _ => {}

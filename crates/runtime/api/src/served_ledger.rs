@@ -68,7 +68,9 @@ impl ServedLedger {
         (LEDGER_HEADER, &self.text)
     }
 
-    /// A request without the header passes. If the header is repeated, every value must match.
+    /// A request without the header passes here, and is refused later if it
+    /// [may lift a restriction](service::Restriction::may_be_lifted). If the header is repeated, every
+    /// value must match.
     pub(crate) fn check(&self, request: &Fields) -> Result<(), Mismatch> {
         for value in request.all(LEDGER_HEADER) {
             let named = Uuid::try_parse_ascii(value).map_err(|_| {
@@ -96,6 +98,11 @@ impl ServedLedger {
         let message = format!("{change}; nothing was done for this request");
         Mismatch::Other { ledger, loss: Some(change.loss), message }
     }
+}
+
+/// Whether a request that has passed [`ServedLedger::check`] has named the ledger.
+pub(crate) fn names_ledger(request: &Fields) -> bool {
+    request.get(LEDGER_HEADER).is_some()
 }
 
 impl Mismatch {

@@ -52,6 +52,11 @@ impl Policy {
         self.is_lower(target, limit, found).then_some(found)
     }
 
+    /// Whether the target would get a higher rate than it has.
+    pub fn would_raise(&self, target: Limited, limit: Limit) -> bool {
+        self.is_lower(target, self.own_limit(target), limit)
+    }
+
     /// A member that loses a rate of its own gets the default, which may be lower.
     fn is_lower(&self, target: Limited, limit: Limit, than: Limit) -> bool {
         let default = self.limits.get(&Limited::Default).filter(|_| target != Limited::Default);

@@ -107,6 +107,12 @@ impl Problem {
         Self::invalid("not_enabled", message)
     }
 
+    pub fn ledger_required() -> Self {
+        let message = "nothing was done: this request may lift a restriction, so it needs the header \
+            Meridian-Ledger. Give the ID of the ledger in which you decided on it, also when you repeat it";
+        Self::invalid("ledger_required", message)
+    }
+
     pub fn machines_refused(why: Box<str>) -> Self {
         Self::new(Class::Conflict, "machines_refused", why)
     }
@@ -134,6 +140,7 @@ pub fn refusal(reply: Reply) -> Problem {
         Reply::UnknownCutoff => Problem::unknown_cutoff(),
         Reply::MachinesRefused(why) => Problem::machines_refused(why),
         Reply::NotEnabled => Problem::not_enabled(),
+        Reply::LedgerRequired => Problem::ledger_required(),
         Reply::Payment(reply) if let PaymentReply::Invalid(why) = *reply => why.into(),
         // A reply that belongs to another kind of call.
         _ => RetryReason::OutcomeUnknown.into(),

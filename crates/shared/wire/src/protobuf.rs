@@ -265,6 +265,7 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
         Reply::Payment(reply) => payments::encode_reply(*reply),
         Reply::Member(reply) => members::encode_reply(*reply),
         Reply::NotEnabled => reply::Kind::Invalid(Problem::not_enabled().into()),
+        Reply::LedgerRequired => reply::Kind::Invalid(Problem::ledger_required().into()),
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
         Reply::DebitNotOpen => reply::Kind::Forbidden(Problem::debit_not_open().into()),
         Reply::LacksRole(role) => reply::Kind::Forbidden(Problem::lacks_role(role).into()),

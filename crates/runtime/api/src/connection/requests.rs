@@ -23,6 +23,7 @@ use super::shortcut::Shortcut;
 use crate::backend::{REPLY_TIMEOUT, Session};
 use crate::grpc::{self, Exchange, reflection};
 use crate::memory::{Charge, Memory, too_much_memory};
+use crate::served_ledger::names_ledger;
 use crate::{ServedLedger, http};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -271,7 +272,8 @@ impl Requests {
             && Exchange::is_opened_by(&head)
             && grpc::is_uncompressed(&head)
         {
-            let exchange = Exchange::open(session.clone(), address, charge, &self.ledger, protocol);
+            let session = session.clone().naming_ledger(names_ledger(&head));
+            let exchange = Exchange::open(session, address, charge, &self.ledger, protocol);
             self.open.insert(stream, Request::Exchange(exchange.into()));
         } else if is_grpc && P::IS_MULTIPLEXED && reflection::is_opened_by(&head) {
             if let Err(reason) = session.count_local_read() {

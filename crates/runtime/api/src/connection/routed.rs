@@ -20,6 +20,7 @@ use wire::Problem;
 use super::Address;
 use crate::backend::Session;
 use crate::memory::Charge;
+use crate::served_ledger::names_ledger;
 use crate::{ServedLedger, grpc, http};
 
 /// The gRPC service keeps the buffer of a response's longest message, and that grows by doubling.
@@ -59,10 +60,11 @@ pub(super) fn handler(
     let Ok(mut request) = request.body(body) else {
         return std::future::ready(Ok(http::refuse_unreadable(Flaw::Malformed))).boxed();
     };
+    let session = session.clone().naming_ledger(names_ledger(head));
     if grpc::is_grpc(head) {
-        return grpc::handle(session.clone(), head, request);
+        return grpc::handle(session, head, request);
     }
-    request.extensions_mut().insert(session.clone());
+    request.extensions_mut().insert(session);
     if let Some(problem) = cut_short {
         request.extensions_mut().insert(http::CutShort(problem));
     }

@@ -107,6 +107,9 @@ impl Schemas {
         let types = &mut self.requests;
         let ledger = types.subschema_for::<LedgerId>();
         let mut all = vec![json!({ "name": "Meridian-Ledger", "in": "header", "schema": ledger })];
+        if route.operation.spec().restriction.may_be_lifted() {
+            all[0]["required"] = true.into();
+        }
         for name in route.path.split(['{', '}']).skip(1).step_by(2) {
             let schema = match name {
                 "id" => types.subschema_for::<Uuid>(),

@@ -86,12 +86,16 @@ pub(super) fn all() -> Vec<Route> {
             .types::<members::DeclinesParameters, members::DeclineList>(),
         get("/v1/members/{member}/accounts", ListAccounts, members::accounts)
             .types::<members::AccountsParameters, members::AccountList>(),
-        post("/v1/members/{member}/accounts", ChangeOwnAccount, members::open)
+        post("/v1/members/{member}/accounts", OpenOwnAccount, members::open)
             .types::<members::OwnOpeningRequest, members::OwnChangeResult>(),
-        post("/v1/members/{member}/accounts/{account}/block", ChangeOwnAccount, members::block)
+        post("/v1/members/{member}/accounts/{account}/block", BlockOwnAccount, members::block)
             .types::<members::BlockRequest, members::OwnChangeResult>(),
-        post("/v1/members/{member}/accounts/{account}/unblock", ChangeOwnAccount, members::unblock)
-            .types::<members::BlockRequest, members::OwnChangeResult>(),
+        post(
+            "/v1/members/{member}/accounts/{account}/unblock",
+            UnblockOwnAccount,
+            members::unblock,
+        )
+        .types::<members::BlockRequest, members::OwnChangeResult>(),
         post("/v1/accounts", OpenAccounts, super::open_accounts)
             .types::<request::OpeningsRequest, OpeningResults>(),
         get("/v1/accounts/{account}", ReadAccount, super::account).types::<(), AccountJson>(),
@@ -109,7 +113,7 @@ pub(super) fn all() -> Vec<Route> {
         post("/v1/proposals", Propose, proposals::propose)
             .types::<proposals::ProposalRequest, ProposalJson>(),
         get("/v1/proposals/{proposal}", ReadProposals, proposals::show).types::<(), ProposalJson>(),
-        post("/v1/proposals/{proposal}/approve", Propose, proposals::approve)
+        post("/v1/proposals/{proposal}/approve", Approve, proposals::approve)
             .types::<(), ProposalJson>(),
         post("/v1/proposals/{proposal}/cancel", Propose, proposals::cancel)
             .types::<(), ProposalJson>(),
@@ -202,7 +206,7 @@ async fn guard(
 /// What to tell a caller that lacks the permission.
 fn refusal(reply: Reply, operation: Operation, uri: &Uri) -> Problem {
     match operation {
-        _ if let Reply::LacksRole(role) = reply => Problem::lacks_role(role),
+        _ if reply != Reply::Forbidden => wire::refusal(reply),
         Operation::ViewConsole => {
             let message = "the console needs an operator's certificate";
             Problem::new(Class::Forbidden, "forbidden", message)

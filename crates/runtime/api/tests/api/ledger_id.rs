@@ -4,13 +4,13 @@ use axum::body::Body;
 use hyper::HeaderMap;
 use prost::Message;
 use serde_json::{Value, json};
-use service::Call;
+use service::{Call, Caller, RetryReason};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use uuid::Uuid;
 use wire::proto;
 
-use crate::fake::{LOSS, World, member, transfer};
+use crate::fake::{Behaviour, LOSS, World, member, transfer};
 use crate::{Connection, order, request};
 
 const SUBMIT: &str = "/meridian.v1.Ledger/SubmitTransfer";
@@ -133,4 +133,85 @@ async fn a_malformed_ledger_header_is_invalid_and_does_nothing() {
         assert_eq!(pay(&bank, EXCHANGE, &[named]).await.1["grpc-status"], "3");
     }
     assert_eq!(world.nodes[0].received(), 0);
+}
+
+/// Sends the request as an operator, and returns whether it is refused for naming no ledger.
+async fn needs_ledger(line: &Connection, path: &str, body: Vec<u8>, names_it: bool) -> bool {
+    let media_type =
+        if path.starts_with("/meridian.") { "application/grpc" } else { "application/json" };
+    let request = if names_it { line.naming_ledger("POST", path) } else { request("POST", path) };
+    let request = request.header("content-type", media_type).body(body.into()).unwrap();
+    let answer = line.0.clone().send_request(request).await.unwrap().into_body();
+    let answer = axum::body::to_bytes(Body::new(answer), usize::MAX).await.unwrap();
+    String::from_utf8_lossy(&answer).contains("ledger_required")
+}
+
+#[tokio::test]
+async fn a_request_must_name_its_ledger_if_and_only_if_it_may_lift_a_restriction() {
+    let world = World::start();
+    world.nodes[0].behave(Behaviour::Refuse(RetryReason::Draining));
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let change = |mut fields: Value| {
+        fields["id"] = Uuid::max().to_string().into();
+        ("/v1/changes".to_owned(), fields)
+    };
+    let on_account = |action: &str| change(json!({ "action": action, "account": "1" }));
+    let on_member = |action: &str| change(json!({ "action": action, "member": 7 }));
+    let limit =
+        |to: &str| change(json!({ "action": "set_limit", "account": "1", "overdraft_limit": to }));
+    let quota = |to: u32| change(json!({ "action": "set_quota", "member": 7, "quota": to }));
+    let own = |act| (format!("/v1/members/7/accounts/1/{act}"), json!({ "block_revision": 1 }));
+    let proposal = |step| (format!("/v1/proposals/1/{step}"), json!({}));
+    let rate = |to: Value| ("/v1/policy".to_owned(), json!({ "limits": { "8": to } }));
+    let pairs = [
+        (on_account("block"), on_account("unblock")),
+        (on_member("suspend"), on_member("reinstate")),
+        (limit("0"), limit("1")),
+        (quota(0), quota(1)),
+        (
+            change(json!({ "action": "two_person_on" })),
+            change(json!({ "action": "two_person_off" })),
+        ),
+        (own("block"), own("unblock")),
+        (proposal("cancel"), proposal("approve")),
+        (rate(json!({ "reads_per_s": 5 })), rate(json!({ "reads_per_s": 6 }))),
+        (rate(json!({ "reads_per_s": 5 })), rate(json!({}))),
+    ];
+    for (restriction, lift) in pairs {
+        let ask = async |(path, body): &(String, Value), names_it| {
+            needs_ledger(&operator, path, body.to_string().into(), names_it).await
+        };
+        assert!(!ask(&restriction, false).await, "{restriction:?}");
+        let received = world.nodes[0].received();
+        assert!(ask(&lift, false).await, "{lift:?}");
+        assert_eq!(world.nodes[0].received(), received, "{lift:?}");
+        assert!(!ask(&lift, true).await, "{lift:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_grpc_call_that_may_lift_a_restriction_must_name_its_ledger_alone_and_on_a_stream() {
+    let world = World::start();
+    world.nodes[0].behave(Behaviour::Refuse(RetryReason::Draining));
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let change =
+        proto::Change { id: vec![1; 16].into(), action: Some(proto::change::Action::Unblock(1)) };
+    let action = Some(proto::own_change::Action::Unblock(1));
+    let own = proto::OwnChange { member: 7, action, block_revision: Some(1) };
+    let on_stream = |kind| {
+        ::framing::grpc::encode(&proto::Calls {
+            calls: vec![proto::Call { tag: 1, kind: Some(kind) }],
+        })
+    };
+    let requests = [
+        ("/meridian.v1.Ledger/MakeChange", ::framing::grpc::encode(&change)),
+        ("/meridian.v1.Ledger/ChangeOwnAccount", ::framing::grpc::encode(&own)),
+        (EXCHANGE, on_stream(proto::call::Kind::Change(change))),
+        (EXCHANGE, on_stream(proto::call::Kind::OwnChange(own))),
+    ];
+    for (passed, (path, body)) in requests.into_iter().enumerate() {
+        assert!(needs_ledger(&operator, path, body.clone(), false).await, "{path}");
+        assert!(!needs_ledger(&operator, path, body, true).await, "{path}");
+        assert_eq!(world.nodes[0].received(), passed + 1);
+    }
 }

@@ -143,7 +143,9 @@ async fn one_operators_changes_to_a_long_policy_are_paced() {
     for members in [1_000, 1, 2, 3, 4, 5] {
         let limit = |member: u16| (member.to_string(), json!({ "reads_per_s": members }));
         let limits = serde_json::Map::from_iter((1..=members).map(limit));
-        assert_eq!(operator.post("/v1/policy", json!({ "limits": limits })).await.0, 200);
+        let body = json!({ "limits": limits }).to_string().into();
+        let request = operator.naming_ledger("POST", "/v1/policy").body(body).unwrap();
+        assert_eq!(operator.send(request).await.0, 200);
     }
     assert!(began.elapsed().as_secs() >= 2, "each change goes to every node at once");
 }

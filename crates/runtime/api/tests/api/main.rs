@@ -30,16 +30,20 @@ use tokio_rustls::client::TlsStream;
 
 use crate::fake::World;
 
-/// An HTTP/2 connection to a1.
+/// An HTTP/2 connection to a1, and the ID of the ledger in the cluster file.
 #[derive(Clone)]
-struct Connection(SendRequest<Body>);
+struct Connection(SendRequest<Body>, uuid::Uuid);
 
 impl Connection {
     async fn open(world: &World, caller: Caller) -> Self {
         let stream = secure(world, caller, b"h2").await;
         let (requests, connection) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
         tokio::spawn(connection);
-        Self(requests)
+        Self(requests, world.cluster.id)
+    }
+
+    fn naming_ledger(&self, method: &str, path: &str) -> hyper::http::request::Builder {
+        request(method, path).header("meridian-ledger", self.1.to_string())
     }
 
     /// Every answer but the metrics is JSON, and every error has a reason and a message.

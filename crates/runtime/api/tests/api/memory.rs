@@ -31,7 +31,7 @@ async fn deaf(world: &World) -> Connection {
     let (requests, connection) =
         builder.initial_stream_window_size(0).handshake(stream).await.unwrap();
     tokio::spawn(connection);
-    Connection(requests)
+    Connection(requests, world.cluster.id)
 }
 
 /// Opens a stream of calls with this body, and returns once the node has begun its response.

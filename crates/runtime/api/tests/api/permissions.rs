@@ -136,7 +136,7 @@ impl Record {
 
     async fn http(&mut self, method: &str, target: &str, body: &str) {
         let ask = async |line: &Connection| {
-            let request = request(method, target).body(body.to_owned().into()).unwrap();
+            let request = line.naming_ledger(method, target).body(body.to_owned().into()).unwrap();
             let (head, body) = line.0.clone().send_request(request).await.unwrap().into_parts();
             let status = head.status.as_u16();
             if status < 400 || method == "HEAD" {

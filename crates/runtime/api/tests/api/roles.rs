@@ -13,9 +13,9 @@ use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use serde_json::Value;
 use service::{Caller, RetryReason, Role};
 
+use crate::Connection;
 use crate::fake::{Behaviour, World, member};
 use crate::permissions::{OPENAPI, body, rpc, rpcs, target};
-use crate::{Connection, request};
 
 const MANUAL: &str = include_str!("../../../../../docs/security.md");
 const HEADING: &str =
@@ -80,7 +80,7 @@ async fn every_route_admits_the_callers_that_the_manual_says() {
         let mut allowed = vec![is_served_without_a_certificate(&world.cluster, &method, &target)];
         for line in &lines {
             let body = if method == "GET" { Body::empty() } else { body(path).to_string().into() };
-            let request = request(&method, &target).body(body).unwrap();
+            let request = line.naming_ledger(&method, &target).body(body).unwrap();
             let (head, body) = line.0.clone().send_request(request).await.unwrap().into_parts();
             let body = axum::body::to_bytes(Body::new(body), usize::MAX).await.unwrap();
             let json: Value = serde_json::from_slice(&body).unwrap_or_default();

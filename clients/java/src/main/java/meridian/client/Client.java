@@ -373,15 +373,26 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Blocks one of the member's accounts, or lifts the member's own block. The result is the new
-   * {@link Account#blockRevision}.
+   * Blocks one of the member's accounts. The result is the new {@link Account#blockRevision}.
    *
-   * @param revision the one that you last saw, so that a late copy cannot undo a newer call
+   * @param revision the one that you last saw, so that a late copy cannot undo a newer unblock
    */
-  public CompletableFuture<Integer> setBlocked(
-      int member, long number, boolean isBlocked, int revision) {
-    var change = Wire.OwnChange.newBuilder().setMember(member).setBlockRevision(revision);
-    return change(isBlocked ? change.setBlock(number) : change.setUnblock(number));
+  public CompletableFuture<Integer> blockAccount(int member, long number, int revision) {
+    return change(
+        Wire.OwnChange.newBuilder().setMember(member).setBlock(number).setBlockRevision(revision));
+  }
+
+  /**
+   * Lifts the member's own block that has this revision. The result is the new one.
+   *
+   * @param ledger the one in which you read the revision. Store the two together: after a loss, the
+   *     same revision can name a newer block, so this fails with {@link LedgerChanged} in any later
+   *     ledger
+   */
+  public CompletableFuture<Integer> unblockAccount(
+      int member, long number, int revision, UUID ledger) {
+    var change = Wire.OwnChange.newBuilder().setMember(member).setUnblock(number);
+    return inLedger(ledger, pinned -> pinned.change(change.setBlockRevision(revision)));
   }
 
   /**
@@ -402,6 +413,13 @@ public final class Client implements AutoCloseable {
   @Override
   public void close() {
     router.close();
+  }
+
+  /** Makes a call only in the ledger in which it was decided on. */
+  private <T> CompletableFuture<T> inLedger(UUID id, Function<Client, CompletableFuture<T>> call) {
+    Client pinned = pinned();
+    var change = pinned.pinnedTo.changeSince(Objects.requireNonNull(id, "ledger"));
+    return change.isPresent() ? CompletableFuture.failedFuture(change.get()) : call.apply(pinned);
   }
 
   private CompletableFuture<Integer> change(Wire.OwnChange.Builder change) {

@@ -51,6 +51,17 @@ final class Ledger {
     return Optional.of(new LedgerChanged(id, newest, kind, since));
   }
 
+  /** Returns the change, if an act was decided on in an earlier ledger than this one. */
+  synchronized Optional<LedgerChanged> changeSince(UUID decidedIn) {
+    id = id == null ? decidedIn : id;
+    if (isNewer(decidedIn, id)) {
+      throw new IllegalArgumentException("ledger %s has not been accepted".formatted(decidedIn));
+    }
+    return decidedIn.equals(id)
+        ? Optional.empty()
+        : Optional.of(new LedgerChanged(decidedIn, newest == null ? id : newest, Loss.UNKNOWN, null));
+  }
+
   /** Checks a stream's headers or trailers. Returns a reason if the stream must not be used. */
   synchronized Optional<RetryCause> checkHeaders(Metadata metadata) {
     UUID served;

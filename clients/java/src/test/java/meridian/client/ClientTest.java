@@ -371,8 +371,8 @@ class ClientTest {
     List<Function<Long, CompletableFuture<?>>> changes =
         List.of(
             number -> client.openAccount(7, number),
-            number -> client.setBlocked(7, number, true, 0),
-            number -> client.setBlocked(7, number, false, 1));
+            number -> client.blockAccount(7, number, 0),
+            number -> client.unblockAccount(7, number, 1, OLD));
     long account = 0;
     for (var change : changes) {
       for (Row row : finalityTable().stream().filter(Row::answersOwnChange).toList()) {
@@ -839,6 +839,16 @@ class ClientTest {
     client.acceptLedger(NEW);
     assertEquals(FRESHLY_SETTLED, pay());
     assertEquals(List.of(Optional.of(NEW), 1), List.of(client.ledger(), other.calls.size()));
+  }
+
+  @Test
+  void anUnblockThatWasDecidedOnInTheOldLedgerIsNotSentToTheNew() {
+    meetTheNewLedger();
+    client.acceptLedger(NEW);
+    other.script = call -> reply("own_changed { block_revision: 2 }");
+    assertInstanceOf(LedgerChanged.class, failureOf(client.unblockAccount(7, 12, 1, OLD)));
+    assertEquals(List.of(), other.calls);
+    assertEquals(2, client.unblockAccount(7, 12, 1, NEW).join());
   }
 
   @Test
