@@ -6,6 +6,7 @@
 
 mod naive;
 mod recovery;
+mod reference;
 mod workload;
 
 use std::collections::BTreeSet;
@@ -21,6 +22,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::naive::{Memory, NaiveLedger};
+use self::reference::Career;
 use self::workload::{Traffic, Workload, accounts};
 use crate::replica::Replica;
 
@@ -93,6 +95,7 @@ struct Cluster {
     placement: Placement,
     dedup_window: usize,
     workload: Workload,
+    career: Option<Career>,
     groups: Vec<Group>,
     /// Old messages that the network may deliver again, with their senders and receivers.
     echoes: Vec<(PartitionId, PartitionId, Step, PassMessage)>,
@@ -102,6 +105,11 @@ struct Cluster {
 
 impl Cluster {
     fn run(seed: u64, traffic: Traffic) -> Self {
+        Self::run_under(seed, traffic, None)
+    }
+
+    /// Without a `career`, the only switch is the one that the naive ledger knows.
+    fn run_under(seed: u64, traffic: Traffic, career: Option<Career>) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let partitions = rng.random_range(1..=4).try_into().unwrap();
         let placement = Placement { key: rng.random(), partitions };
@@ -112,10 +120,17 @@ impl Cluster {
             let history = vec![EpochEnd::take(&mut nodes[0].replica)];
             Group { log: Vec::new(), nodes, commands: Vec::new(), history }
         };
-        let groups = placement.all().map(group).collect();
+        let mut groups: Vec<_> = placement.all().map(group).collect();
+        let commands = career.iter().map(|career| career.switch(0)).collect();
+        groups[0].log.extend(career.map(|_| Entry {
+            epoch: Epoch(1),
+            commands,
+            ..Entry::default()
+        }));
         let workload = Workload::new(rng.random(), placement, traffic);
         let (echoes, seen) = Default::default();
-        let mut cluster = Self { rng, placement, dedup_window, workload, groups, echoes, seen };
+        let mut cluster =
+            Self { rng, placement, dedup_window, workload, career, groups, echoes, seen };
         (0..STEPS).for_each(|_| cluster.step());
         // A step needs the answer to the one before it, so these runs are longer, and catch up often.
         for round in 0..if traffic.has_payments { 30 } else { 0 } {
@@ -167,7 +182,11 @@ impl Cluster {
         let Self { workload, groups, placement, .. } = self;
         let (partition, commands) =
             workload.next(|id| &groups[placement.of_id(id).index()].nodes[node].replica);
-        groups[partition.index()].commands.extend(commands);
+        let commands = match self.career {
+            Some(career) => self.vary(career, commands),
+            None => commands,
+        };
+        self.groups[partition.index()].commands.extend(commands);
     }
 
     /// Has a node lead, and commit an entry. It may hold commands back, and log them again later.
