@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use ledger::{MemberId, Opening};
+use model::{MemberId, Opening};
 use wire::{Problem, text};
 
 use crate::{BadFile, Cell, Client, CsvFile, Holds, ImportError, ImportSummary, Repeats};

@@ -3,7 +3,7 @@
 //! Like a transfer, an admin operation has an ID that makes it idempotent. Store the ID before
 //! sending the operation, and after an error send the same operation again.
 
-use ledger::{
+use model::{
     AdminAction, AdminOp, AdminOpId, AuditEntry, Change, CutoffNumber, CutoffReport, Refusal,
 };
 use service::{AUDIT_PAGE_MAX, Call, Reply};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use config::LedgerChanged;
-use ledger::{AccountReport, DeclineReason, Outcome, Timestamp};
+use model::{AccountReport, DeclineReason, Outcome, Timestamp};
 use service::Reply;
 
 /// The final answer to a transfer.

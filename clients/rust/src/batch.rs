@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
-use ledger::PaymentStep;
+use model::PaymentStep;
 use service::{Batch, Call, Finality, PaymentCall, RETRY_AFTER, Reply, RetryReason};
 use tokio::time::sleep;
 use wire::BATCH_MAX;

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::num::NonZeroU64;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use ledger::{AccountId, AdminOpId, FollowUp, PaymentStep, TransferId};
+use model::{AccountId, AdminOpId, FollowUp, PaymentStep, TransferId};
 use service::{Call, Finality, MemberCall, PaymentCall, Reply};
 
 use crate::{BalanceAnswer, CallError, Client, NoAnswer};

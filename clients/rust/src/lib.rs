@@ -9,7 +9,7 @@
 //! # use meridian_client as client;
 //! # let (stored_ledger_id, store_ledger_id) = (|| None, drop);
 //! use client::{Client, KnownLedger, Options, TransferAnswer};
-//! use ledger::Transfer;
+//! use model::Transfer;
 //! use service::Caller;
 //!
 //! let cluster = config::Cluster::load("cluster.json".as_ref())?;
@@ -94,7 +94,7 @@ pub use verification::{VerifyError, VerifyOptions, verify};
 pub use wire::Terms;
 
 /// Makes a time-ordered ID (UUIDv7), which costs a node the same however long the ledger's history is.
-pub fn new_id() -> ledger::TransferId {
+pub fn new_id() -> model::TransferId {
     // Without a counter, all the other 74 bits are random, so no payee can guess the next ID.
-    ledger::TransferId(uuid::Uuid::new_v7(uuid::Timestamp::now(uuid::NoContext)).as_u128())
+    model::TransferId(uuid::Uuid::new_v7(uuid::Timestamp::now(uuid::NoContext)).as_u128())
 }

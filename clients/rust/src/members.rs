@@ -1,6 +1,6 @@
 //! A member's position, its accounts and its declines, and its changes to its own accounts.
 
-use ledger::{AccountId, LivePosition, MemberId, TimeSpan, Timestamp};
+use model::{AccountId, LivePosition, MemberId, TimeSpan, Timestamp};
 use service::{AccountList, Call, Cursor, DeclineList, MemberCall, MemberReply, PAGE_MAX, Reply};
 use uuid::Uuid;
 

@@ -2,7 +2,7 @@
 //!
 //! Each step is idempotent. Store it before sending it, and after an error send the same step again.
 
-use ledger::{BadStep, FollowUp, PaymentStep, TransferId};
+use model::{BadStep, FollowUp, PaymentStep, TransferId};
 use service::{Batch, Call, PaymentCall, PaymentHistory, PaymentReply, Reply, StepResult};
 
 use crate::{CallError, Client, LedgerChanged, NoAnswer};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use config::Cluster;
 use hyper::{Method, StatusCode};
-use ledger::ProposalNumber;
+use model::ProposalNumber;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use service::Caller;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use config::Cluster;
 use hyper::{Method, StatusCode};
-use ledger::Rules;
+use model::Rules;
 use serde::{Deserialize, Serialize};
 use service::Caller;
 use tokio::time::{Instant, sleep};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use config::Cluster;
 use futures_util::future::join_all;
 use hyper::{Method, StatusCode};
-use ledger::{PartitionId, VerifyId};
+use model::{PartitionId, VerifyId};
 use service::{Caller, Verification, VerifyRequest};
 use tokio::time::{Instant, sleep};
 

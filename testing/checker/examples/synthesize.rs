@@ -6,11 +6,11 @@
 use std::error::Error;
 use std::io;
 
-use ledger::{
+use meridian_checker::{Answer, Attempt, Event, Request, Site, Time, Writer};
+use model::{
     Account, AccountId, AccountStatus, Balance, DeclineReason, Opening, Outcome, Timestamp,
     Transfer, TransferId,
 };
-use meridian_checker::{Answer, Attempt, Event, Request, Site, Time, Writer};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use service::Caller;

@@ -1,6 +1,6 @@
 //! The events of a history that concern admin operations and cut-offs.
 
-use ledger::{AdminAction, AdminOp, AdminOpId, Cutoff, CutoffNumber, Refusal};
+use model::{AdminAction, AdminOp, AdminOpId, Cutoff, CutoffNumber, Refusal};
 use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply};
 

@@ -5,7 +5,7 @@
 //! {"event":"admin","caller":7,"action":"fetch","cutoff":null,"sent":60,"answer":null}
 //! ```
 
-use ledger::{
+use model::{
     AdminAction, Change, Cutoff, CutoffNumber, Invalid, MemberId, Position, Refusal, TransferId,
 };
 use serde::{Deserialize, Serialize};

@@ -6,7 +6,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use ledger::{Account, AccountId, Opening, Outcome, Timestamp, Transfer};
+use model::{Account, AccountId, Opening, Outcome, Timestamp, Transfer};
 use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply, RetryReason};
 use uuid::Uuid;

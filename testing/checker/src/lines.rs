@@ -13,7 +13,7 @@
 
 use std::io::{self, BufRead, Read, Write};
 
-use ledger::{
+use model::{
     Account, AccountId, AccountStatus, Balance, DeclineReason, Invalid, MemberId, Opening, Outcome,
     Timestamp, Transfer, TransferId,
 };

@@ -1,6 +1,6 @@
 //! The events of a history that record queries of the past: lookups, and the pages of feeds.
 
-use ledger::{CutoffNumber, Decision, MemberId, Movement, TransferId};
+use model::{CutoffNumber, Decision, MemberId, Movement, TransferId};
 use serde::{Deserialize, Serialize};
 use service::{Caller, Reply};
 

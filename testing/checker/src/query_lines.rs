@@ -5,7 +5,7 @@
 //! {"event":"page","member":7,"number":0,"at":30,"complete_through":"0","last":false,"postings":[…]}
 //! ```
 
-use ledger::{
+use model::{
     Balance, CutoffNumber, Decision, DeclineReason, Invalid, MemberId, Movement, Notice, Outcome,
     PostingDetail, Timestamp, Transfer, TransferId,
 };

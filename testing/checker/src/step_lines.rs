@@ -7,7 +7,7 @@
 use std::error::Error;
 use std::str::FromStr;
 
-use ledger::{
+use model::{
     BadStep, CutoffNumber, Deadline, DeclineReason, FollowUp, HoldEvent, HoldNews, HoldSeconds,
     Leg, MemberId, Notice, Payment, PaymentStep, PostingCause, PostingDetail, ReturnId,
     ReturnLabel, StepAction, StepKey, StepOutcome, Timestamp, TransferId,

@@ -1,6 +1,6 @@
 //! The events of a history that concern payments: their steps, and what feeds show of them.
 
-use ledger::{BadStep, MemberId, Notice, PostingDetail, StepDecision};
+use model::{BadStep, MemberId, Notice, PostingDetail, StepDecision};
 use serde::{Deserialize, Serialize};
 use service::{Caller, FeedPage, PaymentCall, PaymentReply, Reply, StepResult};
 

@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use client::Client;
-use ledger::{Line, Rest, TimeSpan, Timestamp};
 use load::{Job, Pace, Request};
+use model::{Line, Rest, TimeSpan, Timestamp};
 use service::{Caller, StatementQuery};
 use tokio::runtime::Runtime;
 

@@ -11,11 +11,11 @@ use anyhow::{Result, bail, ensure};
 use client::{Client, ImportSummary};
 use config::Cluster;
 use lab::{Lab, Machine, Meter, Roster, Target, Watch};
-use ledger::Opening;
 use load::{
     Generators, Job, Load, Pace, Population, Protocol, Recording, Shape, SharedSettings, Stream,
     Workload,
 };
+use model::Opening;
 use service::Caller;
 use tokio::runtime::Runtime;
 

@@ -7,7 +7,7 @@ use std::fmt::{self, Display, Formatter};
 
 use anyhow::{Context, Result, ensure};
 use lab::Target;
-use ledger::Rules;
+use model::Rules;
 use serde::Serialize;
 use serde_json::Value;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use config::{Cluster, NodePlan};
-use ledger::MemberId;
+use model::MemberId;
 
 use crate::ports::Ports;
 use crate::state::State;

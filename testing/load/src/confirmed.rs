@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::{Duration, SystemTime};
 
 use checker::{Answer, Event, StepAnswer, Time};
-use ledger::{
+use model::{
     Deadline, FollowUp, HoldEvent, HoldSeconds, Outcome, Payment, PaymentStep, PostingCause,
     StepOutcome, Timestamp, Transfer, TransferId,
 };

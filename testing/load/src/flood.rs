@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use client::{Calls, Endpoint, Replies};
 use config::Cluster;
-use ledger::TransferId;
+use model::TransferId;
 use rand::seq::IndexedRandom;
 use serde::Serialize;
 use service::{Call, Caller, Reply, RetryReason};

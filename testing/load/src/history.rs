@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use checker::{
     AdminAttempt, AdminRequest, Answer, Attempt, Checker, Event, Request, Time, Verdict, Writer,
 };
-use ledger::{AccountId, AdminAction, TransferId};
+use model::{AccountId, AdminAction, TransferId};
 use service::PaymentCall;
 
 use crate::confirmed::Holds;

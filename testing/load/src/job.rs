@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::{AccountId, Transfer};
+use model::{AccountId, Transfer};
 use service::Call;
 
 use crate::Step;

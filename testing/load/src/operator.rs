@@ -14,9 +14,7 @@ use anyhow::{Result, ensure};
 use checker::{AdminAttempt, AdminRequest};
 use client::{CallError, Client, Options};
 use config::Cluster;
-use ledger::{
-    AccountId, AdminAction, AdminOpId, AuditAction, Change, Opening, Refusal, TransferId,
-};
+use model::{AccountId, AdminAction, AdminOpId, AuditAction, Change, Opening, Refusal, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use service::{Call, Caller, Reply};
 use tokio::sync::watch;

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use checker::{Answer, Attempt, Request};
 use client::{Calls, Endpoint, Replies};
 use config::Cluster;
-use ledger::{Transfer, TransferId};
+use model::{Transfer, TransferId};
 use service::{Batch, Call, Caller, Reply};
 use tokio::runtime::Builder;
 use tokio::time::{sleep_until, timeout};

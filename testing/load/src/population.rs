@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
-use ledger::{AccountId, Balance, MemberId, Opening, OverdraftLimit};
+use model::{AccountId, Balance, MemberId, Opening, OverdraftLimit};
 
 use crate::Shape;
 use crate::shape::Funds;

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail};
 use checker::{Event, Found, Lookup};
 use client::{Client, Options, ReadError};
 use config::{Cluster, Site};
-use ledger::{MemberId, Transfer};
+use model::{MemberId, Transfer};
 use service::{Call, Caller, Cursor, FeedQuery, PAGE_MAX};
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, mpsc};

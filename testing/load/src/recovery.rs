@@ -14,7 +14,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use checker::{Answer, Attempt, Checker, Event, Request, Time, Verdict};
 use config::Loss;
-use ledger::{Outcome, Transfer, TransferId};
+use model::{Outcome, Transfer, TransferId};
 use uuid::Uuid;
 
 use crate::restore::LATEST_KEPT;

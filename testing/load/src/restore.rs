@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use checker::{Answer, Attempt, Event, Found, Lookup, Request, Time};
 use client::{Client, Options};
 use config::Cluster;
-use ledger::TransferId;
+use model::TransferId;
 use service::{Call, Caller};
 use tokio::task::JoinSet;
 

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use checker::{AdminAttempt, Attempt, Event, Fault, Lookup, Time, Verdict};
 use client::{Client, KnownLedger, Options};
 use config::Cluster;
-use ledger::Placement;
+use model::Placement;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use service::Caller;
 use uuid::Uuid;

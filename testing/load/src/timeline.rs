@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use checker::{Answer, Time};
-use ledger::{AccountId, Outcome, Placement};
+use model::{AccountId, Outcome, Placement};
 use serde::{Deserialize, Serialize};
 use service::RetryReason;
 
@@ -286,7 +286,7 @@ fn grown_to<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
 
 #[cfg(test)]
 mod tests {
-    use ledger::PartitionId;
+    use model::PartitionId;
 
     use super::*;
     use crate::{Population, Workload};

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use ledger::{Transfer, TransferId};
+use model::{Transfer, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::population::{THIN_BALANCE, scramble};

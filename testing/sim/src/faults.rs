@@ -116,11 +116,17 @@ impl World<'_> {
         let (stored, topology) =
             (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());
         let unix_ms = self.machine_mut(id).wall_clock.read(now).0;
+        // The order must not matter, so the nodes differ in it.
+        let run_side_by_side: node::RunSideBySide = match id.0 % 2 {
+            0 => |chores| chores.into_iter().map(node::Chore::run).collect(),
+            _ => |chores| chores.into_iter().rev().map(node::Chore::run).collect(),
+        };
         let node = Node::start(
             self.setup.config(id, self.machine(id).ledger),
             topology,
             Start { incarnation, unix_ms },
             stored,
+            run_side_by_side,
             reading,
         );
         self.zombie.iter_mut().for_each(|zombie| zombie.note_start(id));

@@ -160,7 +160,7 @@ impl World<'_> {
                 && archived == Some(reference.ledger().archive_end())
                 && self.executor(node, partition).map(|it| it.partition().epoch()) == Some(epoch)
         };
-        !reference.ledger().has_unfinished_admin_work()
+        !reference.ledger().admin().has_unfinished_admin_work()
             && self.replicas_of(partition).iter().all(is_caught_up)
     }
 

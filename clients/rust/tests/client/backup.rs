@@ -1,7 +1,7 @@
 //! The requests that a backup makes.
 
-use ledger::ArchiveOffset;
 use meridian_client::{BackupClient, Endpoint};
+use model::ArchiveOffset;
 use service::Caller;
 
 use crate::fake::{ENDLESS, World};

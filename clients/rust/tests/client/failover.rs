@@ -3,10 +3,10 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use ledger::DeclineReason;
 use meridian_client::{
     BalanceAnswer, Batch, CallError, Client, Endpoint, Options, TransferAnswer, status,
 };
+use model::DeclineReason;
 use service::{Call, Caller, Mode, Reply, RetryReason};
 
 use crate::fake::{Behaviour, FakeNode, TIME, World, account, member, opening, transfer, until};

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use ledger::{AdminAction, AdminOp, BadStep, Change, FollowUp, ReturnId, TransferId};
 use meridian_client::{CallError, Client, Options, Terms};
+use model::{AdminAction, AdminOp, BadStep, Change, FollowUp, ReturnId, TransferId};
 use service::{Call, Caller, Finality, MemberCall, PaymentCall, PaymentReply, Reply};
 use wire::proto::{self, reply::Kind};
 

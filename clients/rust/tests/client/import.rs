@@ -1,5 +1,5 @@
-use ledger::{Balance, Opening};
 use meridian_client::{AccountsFile, BadFile, ImportError, ImportSummary, import};
+use model::{Balance, Opening};
 use service::Caller;
 use tempfile::NamedTempFile;
 

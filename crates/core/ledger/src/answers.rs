@@ -10,9 +10,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use model::{Placement, StepOutcome};
 use serde::{Deserialize, Serialize};
 
-use crate::{Intent, IntentKey, Placement, StepOutcome};
+use crate::{Intent, IntentKey};
 
 /// The kind of final answer that a request had.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

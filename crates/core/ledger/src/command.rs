@@ -1,14 +1,18 @@
 //! A partition's inputs and outputs: the entries of its log, and the events that it gives to the
 //! node.
 
+use model::encoding::{Decoder, encode};
+use model::{
+    AdminOp, Approval, ArchiveOffset, Attribution, CutTag, Decision, KeyedStep, LivePosition,
+    MemberId, Note, Opening, OpeningBatch, OpeningResult, ProposalAnswer, ProposalStep,
+    StepDecision, Timestamp, TransferId, UnknownFormat, Upgrade, VerifyId,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{Decoder, Rows, encode};
+use crate::request::rows::Rows;
 use crate::{
-    AdminOp, ArchiveOffset, Attribution, CutTag, Decision, Epoch, KeyedStep, LivePosition, Mandate,
-    MemberId, Note, Opening, OpeningBatch, OpeningResult, OwnBlock, OwnChange, OwnOpening,
-    ProposalAnswer, ProposalStep, Receipt, RecentOutcome, StepDecision, StepRequest, Timestamp,
-    Transfer, TransferId, UnknownFormat, Upgrade, Uploaded, VerifyId,
+    CallRef, Epoch, OwnBlock, OwnChange, OwnOpening, Receipt, RecentOutcome, Request, StepRequest,
+    Uploaded,
 };
 
 /// One entry of a partition's log.
@@ -227,30 +231,6 @@ impl Command {
     }
 }
 
-/// Identifies the client call that started some work, so that the answer can be routed back to it.
-/// The ledger only carries it along. It plays no part in deduplication.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
-pub struct CallRef(#[serde(with = "crate::encoding::fixed::word")] pub u64);
-
-/// A transfer whose caller has already been authorized to make it.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Request {
-    pub transfer: Transfer,
-    pub origin: CallRef,
-    /// The archive of the ID's partition holds no decision for the ID below this offset. The
-    /// gateway looks that up before it logs the request, because execution must never wait for a
-    /// disk.
-    pub absent_below: ArchiveOffset,
-}
-
-/// A decision, and the call that caused it. Any other call with that ID gets it as a replay.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct DecisionNotice {
-    pub decision: Decision,
-    /// This is `None` if the decision was read from the archive, which does not keep the call.
-    pub origin: Option<CallRef>,
-}
-
 /// The answer to a command, for the call that logged it.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Event {
@@ -271,4 +251,33 @@ pub enum Event {
     Position(CallRef, Box<LivePosition>, Timestamp),
     /// With the revision that a block or an unblock was to make.
     ChangedOwn(CallRef, OwnChange, Option<u32>),
+}
+
+/// Says that the entry's commands with this origin are an operator's.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Mandate {
+    pub origin: CallRef,
+    pub attribution: Attribution,
+    /// Whether the call needs an approval while the two-person rule is on.
+    pub is_grave: bool,
+    /// The gateway has read it from the admin partition, for exactly this call's content.
+    pub approval: Option<Approval>,
+    /// How often the gateway has been told that an approval is needed. It tells a late
+    /// [`Event::NeedsApproval`] from a new one.
+    pub round: u8,
+}
+
+impl StepRequest {
+    /// The command that logs it in the partition of its debit account. A chained one does not overtake
+    /// the request before it: see [`Command::Chained`].
+    pub fn into_command(self, is_chained: bool) -> Command {
+        let Self { step, origin, absent_below, .. } = self;
+        let plain = step.as_transfer().map(|transfer| Request { transfer, origin, absent_below });
+        match (plain, is_chained) {
+            (Some(request), false) => Command::Transfer(request),
+            (Some(request), true) => Command::Chained(request),
+            (None, false) => Command::Step(self.into()),
+            (None, true) => Command::ChainedStep(self.into()),
+        }
+    }
 }

@@ -4,13 +4,11 @@
 use std::fmt;
 use std::str::FromStr;
 
+use model::{AdminAction, AdminOpId, Change, Opening, PaymentStep};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
-use crate::{
-    AdminAction, AdminOpId, Change, Command, Opening, OwnBlock, OwnOpening, PaymentRequest,
-    PaymentStep,
-};
+use crate::{Command, OwnBlock, OwnOpening, PaymentRequest};
 
 /// A request that the ledger may refuse, and whose sender then relies on the refusal.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

@@ -1,112 +1,84 @@
 //! A double-entry ledger, split into partitions that are each a deterministic state machine.
 //!
 //! An [`Executor`] runs one replica of one partition. The same log entries give the same state,
-//! answers and archive on every replica. This crate knows nothing of Raft, sites, clocks or I/O.
+//! answers and archive on every replica. This crate knows nothing of Raft, sites, clocks or I/O. It
+//! re-exports the `model` crate, which has money, IDs, terms and the archive's records.
 //!
 //! A transfer involves up to three partitions: those of its debit account, of its credit account and
 //! of its ID. It is logged only in the first. They agree on it while they execute its epoch together,
-//! as `commit` describes.
+//! as `passes` describes.
+//!
+//! A module imports only those that come after it in this table, which `testing/layers.rs` checks.
 //!
 //! | Module | Subject |
 //! |---|---|
-//! | `partition`, `command` | A partition's state, with its inputs and outputs |
-//! | `model` | Money, accounts, transfers, the settlement time and the records of the archive |
-//! | `commit` | The atomic commit across partitions, and the deduplication of IDs. Start here |
-//! | `payments` | Holds, references, deadlines, linked legs and returns. |
-//! | `members` | A member's own accounts and its live position |
+//! | `simulation` | The simulator's corruptions of memory, under the feature of that name |
+//! | `rebuild`, `verify` | Recomputing the accounts from the archive, for a restore or a proof |
+//! | `query` | Feeds, statements, and the lists of declines and of audit entries |
+//! | `executor` | Runs the passes as log entries and messages arrive |
+//! | `partition` | A partition's whole state |
+//! | `stored` | That state in checkpoints and backup cuts |
 //! | `admin` | Operators' changes, cut-offs, the audit log and the two-person rule |
-//! | `rules` | The version of the rules, and the switch to a later one |
-//! | `query` | Feeds and statements |
-//! | `checkpoint` | Writing a partition's state out, and reading it back |
-//! | `backup` | Taking a consistent cut of all partitions, and rebuilding from one |
-//! | `verify` | Proving that the balances follow from the archive |
+//! | `passes` | The rules that decide transfers and payments, atomically across partitions. Start here |
+//! | `books` | Accounts, holds, recent decisions and postings |
+//! | `answers`, `intent` | What senders were told, which a disaster recovery must not contradict |
+//! | `command` | A partition's inputs and outputs |
+//! | `messages` | What the partitions send each other, and the receipts that log it |
+//! | `request` | What a gateway asks for |
+//! | `positions` | The members' running sums |
 //! | `watermark` | How much of the archive is in object storage |
+//! | `divergence`, `epoch` | The proof of a wrong result, and the numbering of epochs |
 
 mod admin;
-mod after_loss;
 mod answers;
-mod backup;
-mod checkpoint;
+mod books;
 mod command;
-mod commit;
-mod encoding;
+mod divergence;
+mod epoch;
+mod executor;
 mod intent;
-mod members;
-mod model;
+mod messages;
 mod partition;
-mod payments;
+mod passes;
+mod positions;
 mod query;
-mod rules;
+mod rebuild;
+mod request;
 #[cfg(feature = "simulation")]
 mod simulation;
+mod stored;
 mod verify;
 mod watermark;
 
-pub use admin::admin_op::{AdminAction, AdminOp, AdminOpId, AdminOutcome, Attribution};
-pub use admin::archived_log::{Piece, RecentOutcome};
-pub use admin::audit_entry::{
-    AuditAction, AuditEntry, Note, OpenedRange, OpenedSums, OwnAct, PaymentKind,
-};
+pub use admin::Admin;
 pub use admin::audit_log::AuditLog;
-pub use admin::change::{Change, Refusal};
-pub use admin::cutoff::{Cutoff, CutoffNumber, CutoffReport, Position};
-pub use admin::mandate::Mandate;
-pub use admin::opening_batch::OpeningBatch;
-pub use admin::operator::{BadOperatorName, OperatorName};
-pub use admin::proposals::{
-    Acts, Approval, Cover, KeySerial, KeyedStep, Proposal, ProposalAnswer, ProposalNumber,
-    ProposalQuery, ProposalRefusal, ProposalStep, Voter,
-};
-pub use admin::totals::{CutoffTotals, MemberTotals, Turnover};
 pub use answers::{Answers, Told};
-pub use backup::cut::{BackupCut, CutTag};
-pub use backup::rebuild::{BadCut, Rebuild};
-pub use checkpoint::CheckpointImage;
-pub use command::{CallRef, Command, DecisionNotice, Entry, Event, PaymentRequest, Request};
-pub use commit::epoch::{Epoch, Step};
-pub use commit::executor::{Advance, Executor};
-pub use commit::message::PassMessage;
-pub use commit::receipt::{Divergence, ExecutionDigest, Receipt};
-pub use encoding::{UnknownFormat, append_encoded, check_value_of, decode_exact};
+pub use books::Books;
+pub use books::directory::{AccountsCursor, AccountsPage};
+pub use command::{Command, Entry, Event, Mandate, PaymentRequest};
+pub use divergence::Divergence;
+pub use epoch::{Epoch, Step};
+pub use executor::{Advance, Executor};
 pub use intent::{Intent, IntentKey};
-pub use members::OwnChange;
-pub use members::blocking::OwnBlock;
-pub use members::directory::{AccountsCursor, AccountsPage};
-pub use members::opening::{OwnOpening, Quota};
-pub use members::position::LivePosition;
-pub use model::account::{
-    Account, AccountId, AccountReport, AccountStatus, MemberId, Opening, OpeningResult,
-};
-pub use model::money::{Amount, Balance, OverdraftLimit};
-pub use model::placement::{PartitionId, Placement};
-pub use model::record::{
-    ArchiveBatch, ArchiveDigest, ArchiveOffset, DamagedRecord, Posting, Record,
-};
-pub use model::timestamp::{TimeSpan, Timestamp};
-pub use model::transfer::{Decision, DeclineReason, Invalid, Outcome, Transfer, TransferId};
+pub use messages::PassMessage;
+pub use messages::receipt::{ExecutionDigest, Receipt};
+pub use model::*;
 pub use partition::Partition;
-pub use payments::RecentStep;
-pub use payments::basis::{Basis, StepDigest};
-pub use payments::notice::{HoldEvent, HoldNews, Notice, PostingCause, PostingDetail};
-pub use payments::preparation::{FollowUp, Foregone, Preparation};
-pub use payments::step::{
-    Payment, PaymentStep, ReturnId, ReturnLabel, StepAction, StepDecision, StepKey, StepOutcome,
-    StepRequest,
-};
-pub use payments::terms::{BadStep, Deadline, HoldSeconds, Leg, LinkedLegs, ReasonCode, Reference};
+pub use partition::images::VerifyImage;
 pub use query::audit::{AuditRequest, AuditScan};
-pub use query::declines::{Decline, DeclinesRequest, DeclinesScanResult};
-pub use query::feed::{
-    EpochEnd, FeedChecksum, FeedCursor, FeedItem, FeedRequest, FeedScan, FeedScanResult,
+pub use query::declines::{DeclinesRequest, DeclinesScanResult};
+pub use query::feed::{EpochEnd, FeedCursor, FeedItem, FeedRequest, FeedScan, FeedScanResult};
+pub use query::scan::{Scan, ScanResult};
+pub use query::statement::{StatementCursor, StatementRequest, StatementScanResult};
+pub use rebuild::{BadCut, Rebuild};
+pub use request::own::{OwnBlock, OwnChange, OwnOpening};
+pub use request::preparation::{Foregone, Preparation};
+pub use request::{
+    Basis, CallRef, DecisionNotice, RecentOutcome, RecentStep, Request, StepRequest,
 };
-pub use query::scan::{Line, Movement, Scan, ScanResult};
-pub use query::statement::{Period, Rest, StatementCursor, StatementRequest, StatementScanResult};
-pub use rules::{Rules, UnknownRules, Upgrade};
-pub use verify::evidence::{Discrepancy, Evidence, Legs, Milestones};
+pub use stored::checkpoint::CheckpointImage;
+pub use stored::cut::BackupCut;
 pub use verify::proof::Proof;
-pub use verify::sketch::{Sketch, Suspects};
-pub use verify::totals::UncountedPostings;
-pub use verify::{VerifyId, VerifyImage};
 pub use watermark::{Uploaded, Watermark};
 
 /// A map that iterates in the same order on every replica. The hash is seeded at random, so that

@@ -1,7 +1,9 @@
 //! Corruptions of memory, with which the simulator shows that a wrong result is caught.
 
-use crate::commit::message::Body;
-use crate::{AccountId, Executor, PassMessage};
+use model::AccountId;
+
+use crate::messages::Body;
+use crate::{Executor, PassMessage};
 
 impl Executor {
     /// Reverses the next verdict on a credit that arrives from another node, after every check of it.
@@ -20,18 +22,18 @@ impl Executor {
 
     /// Flips a bit in an account's balance while it lies in memory.
     pub fn flip_stored_balance(&mut self, account: AccountId) {
-        let accounts = &mut self.partition_mut().accounts;
+        let accounts = &mut self.partition_mut().books.accounts;
         accounts.get_to_corrupt(account).expect("the account is here").balance.0 ^= 1 << 20;
     }
 
     /// Changes an account as a posting with a corrupt amount would.
     pub fn post_corrupt_amount(&mut self, account: AccountId) {
-        self.partition_mut().accounts.post_unexplained(account, 1 << 20);
+        self.partition_mut().books.accounts.post_unexplained(account, 1 << 20);
     }
 
     /// Gives an account a wrong balance with a check value that fits. Only another replica can tell.
     pub fn corrupt_balance(&mut self, account: AccountId) {
-        let accounts = &mut self.partition_mut().accounts;
+        let accounts = &mut self.partition_mut().books.accounts;
         let row = accounts.get_to_corrupt(account).expect("the account is here");
         row.balance.0 ^= 1 << 20;
         *row = row.sealed();
@@ -39,7 +41,8 @@ impl Executor {
 
     /// Flips a bit in an account's balance while it is being computed.
     pub fn flip_computed_balance(&mut self, account: AccountId) {
-        let mut row = self.partition_mut().accounts.get_mut(account).expect("the account is here");
+        let mut row =
+            self.partition_mut().books.accounts.get_mut(account).expect("the account is here");
         row.balance.0 ^= 1 << 20;
     }
 }

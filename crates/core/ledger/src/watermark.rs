@@ -3,10 +3,9 @@
 //! It rises by a command in the partition's own log, so every replica knows which objects exist and what
 //! they are called. It changes no answer, and writes no record.
 
+use model::ArchiveOffset;
+use model::encoding::Checksum;
 use serde::{Deserialize, Serialize};
-
-use crate::commit::message::Checksum;
-use crate::{ArchiveOffset, Partition, Rules};
 
 /// Says that every object store holds each segment of the archive that has a byte below its offset.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -70,20 +69,6 @@ impl Watermark {
                 self.uploaders.push((self.segments, ledger));
             }
             (self.offset, self.segments) = (to, self.segments + 1);
-        }
-    }
-}
-
-impl Partition {
-    pub fn watermark(&self) -> &Watermark {
-        &self.state.watermark
-    }
-
-    /// Executes [`Command::Uploaded`](crate::Command::Uploaded). A restore calls it too, before the
-    /// partition has a log.
-    pub fn note_upload(&mut self, uploaded: Uploaded) {
-        if self.rules() >= Rules::OBJECT_STORAGE && uploaded.to <= self.archive_end() {
-            self.state.watermark.raise(uploaded);
         }
     }
 }

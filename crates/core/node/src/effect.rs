@@ -32,5 +32,5 @@ impl Effect {
     }
 }
 
-// A call is moved in these two many times. The compiler moves a larger value by calling `memcpy`.
-const _: () = assert!(size_of::<Effect>() <= 128 && size_of::<crate::Input>() <= 128);
+// A reply is moved in an effect many times. The compiler moves a larger value by calling `memcpy`.
+const _: () = assert!(size_of::<Effect>() <= 128);

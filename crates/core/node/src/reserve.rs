@@ -11,26 +11,15 @@
 use std::collections::BTreeMap;
 
 use replication::{Location, NodeId, NodeSet, Topology};
-use serde::{Deserialize, Serialize};
 use service::{DiskSpace, Mode, Status};
 
+use crate::message::SpaceReport;
 use crate::outbox::Outbox;
 use crate::{Message, Time};
 
 const REPORT_EXPIRES_AFTER: Time = Time::from_secs(2);
 /// With fewer replicas than this in service, none can be spared.
 const REPLICAS_TO_SPARE_ONE: usize = 3;
-
-#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
-pub struct SpaceReport {
-    space: DiskSpace,
-    /// A node that an operator has drained or evicted does not count, so a full one can be given up. One
-    /// that is only slow does.
-    is_in_service: bool,
-    /// The nodes that the sender has seen fall silent within their reserve. A gateway that has restarted
-    /// since learns of them from this.
-    gone_short: NodeSet,
-}
 
 impl SpaceReport {
     fn is_short(&self) -> bool {

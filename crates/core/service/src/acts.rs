@@ -6,7 +6,7 @@
 use std::fmt::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
-use ledger::{
+use model::{
     AccountId, AdminAction, AdminOp, Attribution, Change, FollowUp, OpenedSums, Opening, Payment,
     PaymentStep, ProposalQuery, ProposalStep, ReasonCode, StepAction, TransferId,
 };
@@ -167,7 +167,7 @@ fn of_openings(openings: &[Opening]) -> String {
 mod tests {
     use std::collections::BTreeSet;
 
-    use ledger::{Amount, Balance, Deadline, HoldSeconds, Leg, ReturnId, Timestamp};
+    use model::{Amount, Balance, Deadline, HoldSeconds, Leg, ReturnId, Timestamp};
 
     use super::*;
 

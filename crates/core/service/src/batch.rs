@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{PaymentStep, Transfer};
+use model::{PaymentStep, Transfer};
 use serde::Serialize;
 
 /// Transfers that a client sends together. Each has its own outcome.

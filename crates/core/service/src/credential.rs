@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use ledger::{KeySerial, Voter};
+use model::{KeySerial, Voter};
 use serde::Serialize;
 
 /// The caller's key, and the revocations that its node knew when the call arrived.

@@ -5,7 +5,7 @@
 
 #![deny(clippy::wildcard_enum_match_arm)]
 
-use ledger::{BadStep, OpeningResult, ProposalAnswer};
+use model::{BadStep, OpeningResult, ProposalAnswer};
 
 use crate::{MemberReply, OwnRefusal, PaymentReply, Reply, RetryReason};
 

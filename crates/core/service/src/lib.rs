@@ -24,7 +24,7 @@ mod versions;
 
 use std::time::Duration;
 
-use ledger::{
+use model::{
     AccountId, AccountReport, AdminAction, AdminOp, Attribution, AuditEntry, CutoffNumber,
     CutoffReport, Decision, MemberId, Note, Opening, OpeningBatch, OpeningResult, Outcome,
     PaymentStep, ProposalAnswer, Refusal, Rules, TimeSpan, Timestamp, Transfer, TransferId,

@@ -1,6 +1,6 @@
 //! What a member can ask about its own accounts, and do to them without an operator.
 
-use ledger::{AccountId, AccountReport, Decline, LivePosition, Quota, TimeSpan, Timestamp};
+use model::{AccountId, AccountReport, Decline, LivePosition, Quota, TimeSpan, Timestamp};
 use serde::Serialize;
 
 use crate::{Cursor, Reply};

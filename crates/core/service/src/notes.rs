@@ -1,7 +1,7 @@
 //! The three kinds of note for the audit log. Each has a queue and a ration of its own, so that no flood of
 //! one holds up another.
 
-use ledger::Note;
+use model::Note;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum NoteClass {

@@ -1,6 +1,6 @@
 //! Paginated reads of postings: a member's feed, and an account's statement.
 
-use ledger::{AccountId, CutoffNumber, Line, MemberId, Notice, Period, Rest, TimeSpan};
+use model::{AccountId, CutoffNumber, Line, MemberId, Notice, Period, Rest, TimeSpan};
 use serde::Serialize;
 
 /// The most postings in a page.

@@ -1,6 +1,6 @@
 //! The calls and replies for payments: holds, references, deadlines, linked legs and returns.
 
-use ledger::{
+use model::{
     Amount, BadStep, Decision, FollowUp, PaymentStep, ReasonCode, ReturnId, StepAction,
     StepDecision, StepKey, StepOutcome, Timestamp, TransferId,
 };

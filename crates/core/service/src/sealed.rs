@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use ledger::check_value_of;
+use model::check_value_of;
 use serde::Serialize;
 
 /// A value that waits in this node's memory. It cannot be read without being compared with its check value,

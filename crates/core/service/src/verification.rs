@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 
-use ledger::{Evidence, PartitionId, VerifyId};
+use model::{Evidence, PartitionId, VerifyId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 

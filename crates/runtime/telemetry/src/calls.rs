@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 use std::time::Instant;
 
-use ledger::{Outcome, StepOutcome};
+use model::{Outcome, StepOutcome};
 use prometheus::{
     Histogram, IntCounter, IntCounterVec, register_histogram, register_int_counter_vec,
 };

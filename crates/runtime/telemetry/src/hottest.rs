@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use ledger::{AccountId, Transfer};
+use model::{AccountId, Transfer};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -103,7 +103,7 @@ pub(crate) fn rank<'a>(samples: impl Iterator<Item = &'a Sample>, seconds: usize
 
 #[cfg(test)]
 mod tests {
-    use ledger::TransferId;
+    use model::TransferId;
 
     use super::*;
 

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
-use ledger::MemberId;
+use model::MemberId;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

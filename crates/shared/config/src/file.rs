@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::num::NonZeroU16;
 use std::path::{self, Path, PathBuf};
 
-use ledger::{MemberId, Placement};
+use model::{MemberId, Placement};
 use serde::{Deserialize, Serialize};
 use service::Caller;
 use uuid::Uuid;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use ledger::{MemberId, OperatorName};
+use model::{MemberId, OperatorName};
 use serde::{Deserialize, Serialize};
 use service::Caller;
 

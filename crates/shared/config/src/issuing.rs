@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ledger::{MemberId, OperatorName};
+use model::{MemberId, OperatorName};
 use serde::{Deserialize, Serialize};
 use service::Roles;
 use time::OffsetDateTime;

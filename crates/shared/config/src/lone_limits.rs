@@ -6,7 +6,7 @@
 //! Invariant: at most [`LONE_LIMITS_MAX`] of each operator's are in force. That is decided when the policy is
 //! read, so it also holds for changes that nodes took at the same moment, or on both sides of a cut.
 
-use ledger::OperatorName;
+use model::OperatorName;
 
 use crate::{Limit, LimitSet, Limited, Policy};
 

@@ -14,7 +14,7 @@ use std::fmt;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use ledger::{MemberId, OperatorName};
+use model::{MemberId, OperatorName};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::{fs, io};
 
-use ledger::Note;
+use model::Note;
 use serde::{Deserialize, Serialize};
 use service::NoteClass;
 use tokio::sync::watch;
@@ -51,7 +51,7 @@ pub struct PolicyFile {
     current: watch::Sender<Arc<Policy>>,
     /// A queue for each [`NoteClass`].
     unrecorded: [watch::Sender<Vec<Note>>; NoteClass::ALL.len()],
-    last_repeatable: Mutex<Option<ledger::AdminOpId>>,
+    last_repeatable: Mutex<Option<model::AdminOpId>>,
     /// What is known to be on disk. This lock is held throughout a write.
     saved: Mutex<Contents>,
     save_proof: OnceLock<SaveProof>,
@@ -183,12 +183,12 @@ impl PolicyFile {
     }
 
     /// Whether this note of a request waits for the audit log.
-    pub fn awaits_audit(&self, note: ledger::AdminOpId) -> bool {
+    pub fn awaits_audit(&self, note: model::AdminOpId) -> bool {
         self.queue(NoteClass::Request).borrow().iter().any(|it| it.id == note)
     }
 
     /// Returns once it no longer does.
-    pub async fn recorded(&self, note: ledger::AdminOpId) {
+    pub async fn recorded(&self, note: model::AdminOpId) {
         let mut watch = self.queue(NoteClass::Request).subscribe();
         _ = watch.wait_for(|notes| notes.iter().all(|it| it.id != note)).await;
     }

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
-use ledger::Placement;
+use model::Placement;
 
 use crate::authority::Authority;
 use crate::error::OfFile;

@@ -2,7 +2,7 @@
 //!
 //! Programs depend on `reason`, so a reason must never be renamed.
 
-use ledger::{BadStep, Invalid};
+use model::{BadStep, Invalid};
 use serde::Serialize;
 use service::{BadCursor, OwnRefusal, PaymentReply, Reply, RetryReason, Role};
 

@@ -8,7 +8,7 @@ mod pages;
 mod payments;
 
 use bytes::Bytes;
-use ledger::{
+use model::{
     Account, AccountReport, AccountStatus, AdminAction, AdminOp, Balance, CutoffNumber,
     DeclineReason, Invalid, Opening, OpeningResult, Outcome, OwnAct, PaymentKind, Refusal,
     Timestamp, Transfer, TransferId,

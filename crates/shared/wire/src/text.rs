@@ -4,7 +4,7 @@
 //! A number consists only of ASCII digits, and a balance may also have a leading minus sign. Forms
 //! that two programs might read differently, such as "+5", "5.0", "1e3" and " 5", are refused.
 
-use ledger::{
+use model::{
     AccountId, Amount, BadStep, Balance, CutoffNumber, Deadline, HoldSeconds, Invalid, MemberId,
     OverdraftLimit, ReasonCode, Reference, ReturnId, Timestamp, TransferId,
 };

@@ -2,7 +2,7 @@
 //! total is conserved (P3), and that no decline was false (P6). It also checks that no money moved
 //! while the account was blocked, closed or suspended.
 
-use ledger::{
+use model::{
     AccountId, AccountStatus, Amount, Change, MemberId, Opening, OverdraftLimit, Transfer,
 };
 

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use ledger::{AdminAction, AdminOpId, Change, Refusal};
+use model::{AdminAction, AdminOpId, Change, Refusal};
 use service::Caller;
 use uuid::Uuid;
 

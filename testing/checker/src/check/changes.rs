@@ -1,7 +1,7 @@
 //! Checks an operator's change against its account. If the change was made, the account must have
 //! allowed it. If it was refused, the reason must have been true.
 
-use ledger::{AccountStatus, Change, Refusal};
+use model::{AccountStatus, Change, Refusal};
 
 use super::accounts::Account;
 use super::admin::ChangeOutcome;

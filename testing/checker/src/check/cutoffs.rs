@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{Cutoff, CutoffNumber, MemberId};
+use model::{Cutoff, CutoffNumber, MemberId};
 use service::Caller;
 
 use super::settings::Span;

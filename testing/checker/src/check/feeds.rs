@@ -7,7 +7,7 @@
 
 use std::fmt;
 
-use ledger::{CutoffNumber, MemberId, Movement, Opening, Outcome, PostingDetail, Transfer};
+use model::{CutoffNumber, MemberId, Movement, Opening, Outcome, PostingDetail, Transfer};
 use uuid::Uuid;
 
 use super::accounts::Accounts;

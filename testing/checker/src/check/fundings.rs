@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{AdminOpId, Transfer};
+use model::{AdminOpId, Transfer};
 use service::Caller;
 
 use super::ids::{Submission, Told};

@@ -7,7 +7,7 @@
 
 use std::fmt;
 
-use ledger::{AccountId, AccountStatus, DeclineReason, MemberId, Outcome, Timestamp, Transfer};
+use model::{AccountId, AccountStatus, DeclineReason, MemberId, Outcome, Timestamp, Transfer};
 use service::Caller;
 
 use super::accounts::Accounts;

@@ -1,7 +1,7 @@
 //! Checks lookups. A lookup must return the true decision, and must never cause a transfer. It
 //! answers only operators, the payer, and the payee of a transfer that settled.
 
-use ledger::Outcome;
+use model::Outcome;
 use service::Caller;
 use uuid::Uuid;
 

@@ -29,7 +29,7 @@ mod shards;
 mod timeline;
 mod times;
 
-use ledger::{Notice, PostingDetail};
+use model::{Notice, PostingDetail};
 
 use self::accounts::Accounts;
 use self::approvals::Unapproved;

@@ -1,6 +1,6 @@
 //! Compares what lookups and feeds showed under each ID with what was submitted under it.
 
-use ledger::{Decision, MemberId, Outcome};
+use model::{Decision, MemberId, Outcome};
 
 use super::accounts::Accounts;
 use super::feeds::{self, Feeds, SeenPosting};

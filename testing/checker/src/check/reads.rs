@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt;
 
-use ledger::{AccountId, AccountStatus, Balance, MemberId, Opening, OverdraftLimit};
+use model::{AccountId, AccountStatus, Balance, MemberId, Opening, OverdraftLimit};
 use service::Caller;
 
 use super::accounts::Account;
@@ -46,7 +46,7 @@ impl Read {
         (answered, answer): (Time, Answer),
     ) -> Self {
         let told = match answer {
-            Answer::Account(ledger::Account { member, balance, limit, status, .. }) => {
+            Answer::Account(model::Account { member, balance, limit, status, .. }) => {
                 Told::Account { member, balance, limit, status }
             }
             Answer::UnknownAccount => Told::UnknownAccount,

@@ -8,7 +8,7 @@
 use std::fmt;
 
 use foldhash::HashMap;
-use ledger::{AccountId, AccountStatus, Change, MemberId, Opening, OverdraftLimit};
+use model::{AccountId, AccountStatus, Change, MemberId, Opening, OverdraftLimit};
 
 use super::admin::ChangeOutcome;
 use crate::Time;

@@ -3,7 +3,7 @@
 //! Credits and debits are summed separately, so that each sum only grows with time. That gives
 //! bounds on a balance in logarithmic time, however many transfers are in flight.
 
-use ledger::AccountId;
+use model::AccountId;
 
 use crate::Time;
 

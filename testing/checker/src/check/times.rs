@@ -4,7 +4,7 @@
 //! Settlement times are compared only with each other, never with the recorder's clock, because the
 //! promise holds however wrong the cluster's clocks are.
 
-use ledger::{Timestamp, TransferId};
+use model::{Timestamp, TransferId};
 use uuid::Uuid;
 
 use super::ids::Told;

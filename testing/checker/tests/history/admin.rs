@@ -1,7 +1,7 @@
 //! Tests the checks of operators' changes and cut-offs. Each violation is paired with the most
 //! similar legal history.
 
-use ledger::{AdminAction, Change, Cutoff, CutoffNumber, Position, TransferId};
+use model::{AdminAction, Change, Cutoff, CutoffNumber, Position, TransferId};
 use meridian_checker::Promise::{Answers, Changes, Cutoffs, P2, P3, P4, P6};
 use meridian_checker::{Event, AdminAnswer, AdminAttempt, AdminRequest, Time, read_lines, write_line};
 use service::Caller;

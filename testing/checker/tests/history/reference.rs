@@ -4,11 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{
+use meridian_checker::{Answer, Attempt, Event, Promise, Request, Site, Time};
+use model::{
     Account, AccountId, AccountStatus, Balance, DeclineReason, Opening, Outcome, Timestamp,
     Transfer, TransferId,
 };
-use meridian_checker::{Answer, Attempt, Event, Promise, Request, Site, Time};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -11,13 +11,13 @@
 //! ```
 //! An outcome or a posting may end with its settlement time, such as `time 500`. It is otherwise 0.
 
-use ledger::{
-    Account, AccountStatus, Balance, CutoffNumber, Decision, DeclineReason, Movement, Opening,
-    Outcome, Timestamp, Transfer, TransferId,
-};
 use meridian_checker::{
     Answer, Attempt, Checker, Event, Fault, Found, Lookup, Page, Promise, Request, Site, Time,
     Verdict,
+};
+use model::{
+    Account, AccountStatus, Balance, CutoffNumber, Decision, DeclineReason, Movement, Opening,
+    Outcome, Timestamp, Transfer, TransferId,
 };
 use service::{Caller, RetryReason};
 

@@ -7,7 +7,7 @@ use std::io::Write;
 use std::time::UNIX_EPOCH;
 
 use http::StatusCode;
-use ledger::{Account, AccountStatus, Decision, Outcome, Timestamp, Transfer, TransferId};
+use model::{Account, AccountStatus, Decision, Outcome, Timestamp, Transfer, TransferId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error, StrDeserializer};

@@ -123,7 +123,7 @@ fn near_their_limits_every_bank_has_an_account_and_every_account_runs_short() {
     let (population, jobs) = shaped(140, Shape::CONTRACT.near_limits());
     assert!(population.openings().map(|opening| opening.member).eq(Population::members()));
     let spendable =
-        |opening: ledger::Opening| (opening.account, opening.balance.spendable(opening.limit));
+        |opening: model::Opening| (opening.account, opening.balance.spendable(opening.limit));
     let mut funds: BTreeMap<_, _> = population.openings().map(spendable).collect();
     let mut ran_short = BTreeSet::new();
     for Transfer { debit, credit, amount, .. } in new_transfers(&jobs) {

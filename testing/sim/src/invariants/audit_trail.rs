@@ -18,9 +18,9 @@ impl AuditTrail {
     pub fn follow(&mut self, ledger: &Partition, archive: &[u8]) {
         loop {
             let (entries, cutoffs) = (self.entries.len() as u64, self.cutoffs.len() as u64);
-            let request = if entries < ledger.audit_entry_count() {
+            let request = if entries < ledger.admin().audit_entry_count() {
                 AuditRequest::Entries { after: entries, limit: u32::MAX }
-            } else if cutoffs < ledger.audited_cutoff().0 {
+            } else if cutoffs < ledger.admin().audited_cutoff().0 {
                 AuditRequest::Cutoffs { after: Some(CutoffNumber(cutoffs)), limit: 1, member: None }
             } else {
                 return;

@@ -10,16 +10,16 @@
 
 use std::sync::Arc;
 
+use model::encoding::Checksum;
+use model::{ArchiveOffset, AuditEntry, CutoffReport, PIECE_LEN, Piece, Record, StepKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::commit::dedup_window::{DedupWindow, Remembered};
-use crate::commit::message::Checksum;
-use crate::model::new_records::NewRecords;
-use crate::query::feed::Index;
-use crate::{AdminOutcome, ArchiveOffset, AuditEntry, CallRef, CutoffReport, Record, StepKey};
+use crate::RecentOutcome;
+use crate::books::dedup_window::{DedupWindow, Remembered};
+use crate::books::feeds::Index;
+use crate::books::new_records::NewRecords;
 
-const PIECE_LEN: usize = 64;
 /// A piece with its length, its kind of record, its two flags and its checksum.
 const FRAMED_PIECE_LEN: u64 = PIECE_LEN as u64 + 8;
 
@@ -47,14 +47,6 @@ impl ArchivedLog {
     }
 }
 
-/// What was done under an ID, and the call that caused it. Any other call gets it as a replay.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct RecentOutcome {
-    pub outcome: AdminOutcome,
-    /// The archive does not keep the call.
-    pub origin: Option<CallRef>,
-}
-
 impl Remembered for RecentOutcome {
     type Key = StepKey;
 
@@ -65,15 +57,6 @@ impl Remembered for RecentOutcome {
     fn check_value(&self) -> u64 {
         Checksum::of(self)
     }
-}
-
-/// A part of an encoded audit entry or cut-off. The last is padded with zeros.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Piece {
-    is_first: bool,
-    /// With this, whoever reads the archive from its start can find the cut-offs.
-    ends_a_cutoff: bool,
-    bytes: [[u8; PIECE_LEN / 2]; 2],
 }
 
 /// Puts the cut-offs together again, from all of an archive's pieces in their order.

@@ -6,14 +6,14 @@
 //! What was written before [`Rules::OVERSIGHT`](crate::Rules::OVERSIGHT) stays in memory, in persistent
 //! collections, which a checkpoint shares instead of copying. The rest is in `archived_log`.
 
+use model::{
+    AdminOpId, AdminOutcome, Approval, ArchiveOffset, Attribution, AuditAction, AuditEntry, Cutoff,
+    CutoffNumber, CutoffReport, CutoffTotals, MemberId, PartitionId, Record, StepKey, Upgrade,
+};
 use rpds::{RedBlackTreeMapSync, VectorSync};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    AdminOpId, AdminOutcome, Approval, ArchiveOffset, Attribution, AuditAction, AuditEntry,
-    CallRef, Cutoff, CutoffNumber, CutoffReport, CutoffTotals, MemberId, Partition, PartitionId,
-    RecentOutcome, Record, StepKey,
-};
+use crate::{Admin, Books, CallRef, RecentOutcome};
 
 /// The part of the audit log that lies in memory.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -26,7 +26,7 @@ pub struct AuditLog {
 
 impl AuditLog {
     /// The admin partition, which keeps the audit log.
-    pub const ADMIN_PARTITION: PartitionId = PartitionId(0);
+    pub const ADMIN_PARTITION: PartitionId = PartitionId::ADMIN;
 
     pub(crate) fn entry_count(&self) -> u64 {
         self.entries.len() as u64
@@ -66,79 +66,99 @@ impl AuditLog {
 }
 
 /// The audit log is empty except in the admin partition.
-impl Partition {
+impl Admin {
     pub fn audit_entry_count(&self) -> u64 {
-        self.state.admin.audit_log.entry_count() + self.state.oversight.log.entries.len()
+        self.audit_log.entry_count() + self.oversight.log.entries.len()
     }
 
     /// The latest cut-off that the audit log has, or 0.
     pub fn audited_cutoff(&self) -> CutoffNumber {
-        let archived = self.state.oversight.log.cutoffs.len();
-        CutoffNumber(self.state.admin.audit_log.cutoff_count() + archived)
+        let archived = self.oversight.log.cutoffs.len();
+        CutoffNumber(self.audit_log.cutoff_count() + archived)
     }
 
     /// What was done under this key, unless that lies below [`Self::outcomes_window_start`] in the archive.
     pub fn recent_outcome(&self, key: StepKey) -> Option<RecentOutcome> {
-        let recent = self.state.oversight.log.window.get(key);
-        recent.or_else(|| self.state.admin.audit_log.outcome(key))
+        let recent = self.oversight.log.window.get(key);
+        recent.or_else(|| self.audit_log.outcome(key))
     }
 
     pub fn outcomes_window_start(&self) -> ArchiveOffset {
-        self.state.oversight.log.window.since()
+        self.oversight.log.window.since()
     }
 
     /// Whether nothing was done under this key, given a lookup that found nothing below `absent_below`.
     /// If that ended before the window begins, a funding could lie in between, and be paid twice.
     pub(crate) fn is_unaudited(&self, key: StepKey, absent_below: ArchiveOffset) -> bool {
-        self.state.oversight.log.window.continues(absent_below)
-            && self.recent_outcome(key).is_none()
+        self.oversight.log.window.continues(absent_below) && self.recent_outcome(key).is_none()
     }
 
-    pub(crate) fn write_cutoff(&mut self, cutoff: Cutoff, totals: Option<CutoffTotals>) {
-        let state = &mut self.state;
-        let in_memory = &mut state.admin.audit_log.cutoffs;
-        if state.oversight.is_off() {
+    pub(crate) fn write_cutoff(
+        &mut self,
+        books: &mut Books,
+        cutoff: Cutoff,
+        totals: Option<CutoffTotals>,
+    ) {
+        let in_memory = &mut self.audit_log.cutoffs;
+        if self.oversight.is_off() {
             if let Some(totals) = totals {
-                state.payments.cutoff_totals.insert_mut(cutoff.number, totals);
+                books.state.payments.cutoff_totals.insert_mut(cutoff.number, totals);
             }
             return in_memory.push_back_mut(cutoff);
         }
-        let log = &mut state.oversight.log;
+        let log = &mut self.oversight.log;
         let previous = log.latest_cutoff.as_ref().map(|it| &it.cutoff).or(in_memory.last());
         let report = CutoffReport::new(cutoff, previous).with_totals(totals.as_ref());
-        log.push_cutoff(report, &mut self.records);
+        log.push_cutoff(report, &mut books.records);
     }
 
     /// Stores an outcome under its ID. Its entry must be the next to be written.
     pub(crate) fn write_outcome(
         &mut self,
+        books: &mut Books,
         outcome: AdminOutcome,
         origin: CallRef,
     ) -> RecentOutcome {
         let (recent, epoch) =
-            (RecentOutcome { outcome, origin: Some(origin) }, self.epoch().next());
-        if self.state.oversight.is_off() {
-            let log = &mut self.state.admin.audit_log;
+            (RecentOutcome { outcome, origin: Some(origin) }, books.epoch().next());
+        if self.oversight.is_off() {
+            let log = &mut self.audit_log;
             log.finished.insert_mut(outcome.key().id, (log.entries.len(), origin));
         } else {
-            let offset = self.records.push(&Record::AdminDecided(outcome));
-            self.state.oversight.log.window.push(recent, epoch, offset);
+            let offset = books.records.push(&Record::AdminDecided(outcome));
+            self.oversight.log.window.push(recent, epoch, offset);
         }
         recent
     }
 
     pub(crate) fn write_audit_entry(
         &mut self,
+        books: &mut Books,
         attribution: Attribution,
         approval: Option<Approval>,
         action: AuditAction,
     ) {
-        let (number, recorded) = (self.audit_entry_count() + 1, Some(self.time()));
-        if self.state.oversight.is_off() {
-            self.state.admin.audit_log.entries.push_back_mut((number, attribution, action));
+        let (number, recorded) = (self.audit_entry_count() + 1, Some(books.time()));
+        if self.oversight.is_off() {
+            self.audit_log.entries.push_back_mut((number, attribution, action));
         } else {
             let entry = AuditEntry { number, attribution, action, recorded, approval };
-            self.state.oversight.log.push_entry(&entry, &mut self.records);
+            self.oversight.log.push_entry(&entry, &mut books.records);
+        }
+    }
+
+    /// In the admin partition, writes the audit entry of each of an epoch's switches that raises the
+    /// rules.
+    pub(crate) fn audit_upgrades(&mut self, books: &mut Books, upgrades: Vec<Upgrade>) {
+        let mut reached = books.rules();
+        for Upgrade { rules, attribution } in upgrades {
+            if let Some(attribution) = attribution
+                && books.id() == AuditLog::ADMIN_PARTITION
+                && rules > reached
+            {
+                self.write_audit_entry(books, attribution, None, AuditAction::Upgraded { rules });
+            }
+            reached = reached.max(rules);
         }
     }
 }

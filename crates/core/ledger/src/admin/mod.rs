@@ -12,121 +12,123 @@
 //!
 //! | Module | Subject |
 //! |---|---|
-//! | `admin_op`, `change`, `cutoff`, `totals`, `opening_batch` | What an operator can ask for |
-//! | `audit_entry`, `audit_log`, `archived_log` | The record of it |
-//! | `mandate` | Which commands are an operator's, and whether they may take effect |
-//! | `proposals` | What two operators have agreed on |
+//! | `change`, `opening_batch`, `images` | What an operator can ask for |
+//! | `audit_log`, `archived_log` | The record of it |
+//! | `oversight`, `proposals` | The two-person rule, and what two operators have agreed on |
+//! | `after_loss` | What a ledger withdraws when it may have lost some of these acts |
 
-pub(crate) mod admin_op;
+mod after_loss;
 pub(crate) mod archived_log;
-pub(crate) mod audit_entry;
 pub(crate) mod audit_log;
 pub(crate) mod change;
-pub(crate) mod cutoff;
-pub(crate) mod mandate;
+pub(crate) mod images;
 pub(crate) mod opening_batch;
-pub(crate) mod operator;
 pub(crate) mod oversight;
 pub(crate) mod proposals;
-pub(crate) mod totals;
 
 use std::collections::BTreeMap;
 use std::mem;
 
-use serde::{Deserialize, Serialize};
-
-use crate::admin::cutoff::Positions;
-use crate::admin::opening_batch::RecentBatches;
-use crate::commit::message::Votes;
-use crate::model::account_table::LOOKUPS_TOGETHER;
-use crate::{
-    AccountId, AdminAction, AdminOp, AdminOpId, AdminOutcome, Approval, ArchiveOffset, Attribution,
-    AuditAction, AuditLog, CallRef, Change, Command, CutTag, Cutoff, CutoffNumber, CutoffTotals,
-    Entry, Event, Intent, Note, OpenedRange, OpenedSums, Opening, OpeningBatch, OpeningResult,
-    OverdraftLimit, OwnAct, OwnBlock, OwnChange, Partition, PaymentKind, Refusal, Rules, StepKey,
-    Told, Transfer, VerifyId,
+use model::{
+    AdminAction, AdminOp, AdminOpId, AdminOutcome, Approval, ArchiveOffset, AuditAction, Change,
+    CutoffTotals, Note, OpenedRange, OpenedSums, Opening, OpeningBatch, OpeningResult, OwnAct,
+    Placement, Rules, StepKey,
 };
 
-/// What the admin partition tells every partition to do at the end of an epoch.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub(crate) enum Directive {
-    Op(AdminOpId, AdminAction),
-    Verify(VerifyId),
-    Cut(CutTag),
-    Upgrade(Rules),
-    /// Before rules 5, any partition sends this one, about its own entry: see `mandate`.
-    ByOperator(PaymentKind, Transfer),
-    /// A new limit that lacks an approval. Only the account's partition knows whether it needs one. It
-    /// has the round of the mandate.
-    LowerLimit(AdminOpId, AccountId, OverdraftLimit, u8),
-    BeginWithTwoPerson,
-}
+use crate::admin::images::{LatestCut, Round};
+use crate::admin::opening_batch::RecentBatches;
+use crate::admin::oversight::Oversight;
+use crate::admin::proposals::VotingKeys;
+use crate::books::account_table::LOOKUPS_TOGETHER;
+use crate::messages::admin::{Directive, Report};
+use crate::messages::receipt::Stability;
+use crate::messages::{Requests, Votes};
+use crate::positions::Positions;
+use crate::{
+    AuditLog, Books, CallRef, Command, Divergence, Entry, Epoch, Event, Intent, OwnBlock,
+    OwnChange, Told,
+};
 
-/// What a partition tells the admin partition in the epoch after that. A change that was made needs
-/// no report.
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub(crate) enum Report {
-    Refused(AdminOpId, Refusal),
-    CutOff(AdminOpId, Positions),
-    /// Openings come by the million, so they are logged directly in their own partitions, and the
-    /// audit log only hears of them.
-    Opened(Attribution, AuditAction),
-    Totals(AdminOpId, CutoffTotals),
-    /// What came of a command that has a mandate.
-    Act(Box<(Attribution, Option<Approval>, AuditAction)>),
-    /// A [`Directive::LowerLimit`] would have raised the limit, and was left out.
-    NeedsApproval(AdminOpId, u8),
-    /// The change was left out, because its result would contradict [what the operator was told](Told).
-    Undecided(AdminOpId),
-}
-
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub(crate) struct AdminState {
+/// What a partition keeps for the operators. All of it is replicated.
+#[derive(Clone, Debug)]
+pub struct Admin {
     /// What came of the last finished epoch.
-    pub reports: Vec<Report>,
+    pub(crate) reports: Vec<Report>,
     /// Only in the admin partition: the operations that it logged in that epoch. Before
     /// [`Rules::OVERSIGHT`] that includes repeats.
-    submitted: Vec<(CallRef, AdminOp)>,
-    pub audit_log: AuditLog,
-    recent_batches: RecentBatches,
+    pub(crate) submitted: Vec<(CallRef, AdminOp)>,
+    pub(crate) audit_log: AuditLog,
+    pub(crate) recent_batches: RecentBatches,
+    /// Only the admin partition uses this.
+    pub(crate) stability: Stability,
+    pub(crate) verify: Round,
+    pub(crate) cut: LatestCut,
+    pub(crate) oversight: Oversight,
+    /// It is `None` before rules 5.
+    pub(crate) voting_keys: Option<VotingKeys>,
+    /// A loss has taken back the rules that the two-person rule needs. It returns with them.
+    pub(crate) awaits_two_person: bool,
 }
 
-impl Partition {
-    /// The latest cut-off that is complete here, or 0. All its postings, and those of earlier ones,
-    /// lie below [`Self::archive_end`].
-    pub fn closed_cutoff(&self) -> CutoffNumber {
-        self.state.positions.closed
+impl Admin {
+    pub(crate) fn new(placement: &Placement) -> Self {
+        Self {
+            reports: Vec::new(),
+            submitted: Vec::new(),
+            audit_log: AuditLog::default(),
+            recent_batches: RecentBatches::default(),
+            stability: Stability::at(Epoch::default(), placement),
+            verify: Round::default(),
+            cut: LatestCut::default(),
+            oversight: Oversight::default(),
+            voting_keys: None,
+            awaits_two_person: false,
+        }
     }
+}
 
+impl Admin {
     /// Whether another epoch must be executed before the audit log is complete.
     pub fn has_unfinished_admin_work(&self) -> bool {
-        !self.state.admin.reports.is_empty() || !self.state.admin.submitted.is_empty()
+        !self.reports.is_empty() || !self.submitted.is_empty()
     }
 
     /// The rules by which a funding under this key must reserve its ID. An operation that is under way
     /// needs no reservation, and may have been logged without one just before a switch.
-    pub fn rules_for_reserving(&self, key: StepKey) -> Rules {
-        let mut submitted = self.state.admin.submitted.iter();
+    pub(crate) fn rules_for_reserving(&self, books: &Books, key: StepKey) -> Rules {
+        let mut submitted = self.submitted.iter();
         if submitted.any(|(_, op)| StepKey::of_admin_op(op.id) == key) {
             Rules::V1
         } else {
-            self.rules()
+            books.rules()
         }
     }
 
-    pub(crate) fn add_admin_messages(&mut self, entry: &Entry, votes: &mut [Votes]) {
-        self.read_mandates(entry, votes);
-        votes[AuditLog::ADMIN_PARTITION.index()].reports = self.state.admin.reports.clone();
-        if self.id() == AuditLog::ADMIN_PARTITION {
-            let directives = self.directives(entry);
-            votes.iter_mut().for_each(|votes| votes.directives.extend(&directives));
+    /// Adds its reports and directives to the votes of the first pass.
+    pub(crate) fn add_to_votes(
+        &mut self,
+        books: &mut Books,
+        entry: &Entry,
+        requests: &[&Requests],
+        votes: &mut [Votes],
+    ) -> Result<(), Divergence> {
+        if !self.oversight.is_off() {
+            books.read_mandates(entry, self.is_two_person(), votes);
         }
+        votes[AuditLog::ADMIN_PARTITION.index()].reports = self.reports.clone();
+        if books.id() == AuditLog::ADMIN_PARTITION {
+            let directives = self.directives(books, entry);
+            votes.iter_mut().for_each(|votes| votes.directives.extend(&directives));
+            let stable = self.stability.count(requests)?;
+            votes.iter_mut().for_each(|votes| votes.stable = stable);
+        }
+        Ok(())
     }
 
     /// Passes each operation on only the first time that its ID is seen. Otherwise a retried funding
     /// would credit the account twice.
-    fn directives(&mut self, entry: &Entry) -> Vec<Directive> {
-        let mut seen: Vec<_> = self.state.admin.submitted.iter().map(|(_, op)| op.id).collect();
+    fn directives(&mut self, books: &mut Books, entry: &Entry) -> Vec<Directive> {
+        let mut seen: Vec<_> = self.submitted.iter().map(|(_, op)| op.id).collect();
         let directive = |(place, command): (usize, &Command)| match *command {
             Command::Verify(id) => Some(Directive::Verify(id)),
             Command::Cut(tag) => Some(Directive::Cut(tag)),
@@ -137,19 +139,21 @@ impl Partition {
                 // A retry that came after the switch may have been told that a transfer has its ID.
                 let lacks_reservation = matches!(command, Command::AdminOp(..))
                     && op.action.is_funding()
-                    && self.rules() >= Rules::OVERSIGHT;
+                    && books.rules() >= Rules::OVERSIGHT;
                 let is_new = !seen.contains(&op.id)
                     && !lacks_reservation
                     && self.is_unaudited(StepKey::of_admin_op(op.id), absent_below);
-                let directive = self.directive_of(origin, op).filter(|_| is_new)?;
+                let directive = books.directive_of(origin, op).filter(|_| is_new)?;
                 seen.push(op.id);
-                self.mandates.passed_on.push(place);
+                books.mandates.passed_on.push(place);
                 Some(directive)
             }
         };
         entry.commands.iter().enumerate().filter_map(directive).collect()
     }
+}
 
+impl Books {
     fn directive_of(&self, origin: CallRef, op: &AdminOp) -> Option<Directive> {
         match op.action {
             action if !self.mandates.bars(origin) => Some(Directive::Op(op.id, action)),
@@ -159,64 +163,67 @@ impl Partition {
             _ => None,
         }
     }
+}
 
+impl Admin {
     /// Does everything in an epoch that is not a transfer, once its transfers are complete.
     pub(crate) fn run_admin_work(
         &mut self,
+        books: &mut Books,
         entry: Entry,
         votes: &[&Votes],
         events: &mut Vec<Event>,
     ) {
-        self.state.admin.reports.clear();
-        self.write_audit_log(votes, events);
-        let (mut upgrades, is_admin) = (Vec::new(), self.id() == AuditLog::ADMIN_PARTITION);
-        let oversees = is_admin && !self.state.oversight.is_off();
+        self.reports.clear();
+        self.write_audit_log(books, votes, events);
+        let (mut upgrades, is_admin) = (Vec::new(), books.id() == AuditLog::ADMIN_PARTITION);
+        let oversees = is_admin && !self.oversight.is_off();
         for (place, command) in entry.commands.into_iter().enumerate() {
             match command {
                 Command::Open(origin, openings, batch) => {
-                    events.push(self.open_for_operator(origin, &openings, batch));
+                    events.push(self.open_for_operator(books, origin, &openings, batch));
                 }
                 Command::AdminOp(origin, op) | Command::LookedUpOp(origin, op, _) if is_admin => {
-                    events.extend(self.submit(place, origin, *op));
+                    events.extend(self.submit(books, place, origin, *op));
                 }
                 Command::Upgrade(upgrade) => upgrades.push(*upgrade),
-                Command::Uploaded(uploaded) => self.note_upload(*uploaded),
-                Command::BlockOwn(origin, request) => events.push(self.block_own(origin, request)),
-                Command::RenewOwn(origin, request) => events.push(self.renew_own(origin, request)),
+                Command::Uploaded(uploaded) => books.note_upload(*uploaded),
+                Command::BlockOwn(origin, request) => events.push(books.block_own(origin, request)),
+                Command::RenewOwn(origin, request) => events.push(books.renew_own(origin, request)),
                 Command::Note(origin, note, absent_below) if oversees => {
-                    events.push(self.write_note(origin, *note, absent_below));
+                    events.push(self.write_note(books, origin, *note, absent_below));
                 }
                 Command::Proposal(origin, asked) if oversees => {
-                    let answer = self.take_proposal_step(asked.0, asked.1);
+                    let answer = self.take_proposal_step(books, asked.0, asked.1);
                     events.push(Event::Proposal(origin, Box::new(answer.into())));
                 }
                 Command::KeyedProposal(origin, asked) if oversees => {
-                    let answer = self.take_keyed_step(*asked);
+                    let answer = self.take_keyed_step(books, *asked);
                     events.push(Event::Proposal(origin, Box::new(answer.into())));
                 }
                 _ => {}
             }
         }
-        self.state.admin.reports.append(&mut self.mandates.reports);
-        self.audit_upgrades(upgrades);
+        self.reports.append(&mut books.mandates.reports);
+        self.audit_upgrades(books, upgrades);
         // The whole epoch runs by one version of the rules, so the switch comes last.
-        let mut next_rules = self.rules();
+        let mut next_rules = books.rules();
         for directive in &votes[AuditLog::ADMIN_PARTITION.index()].directives {
             let report = match *directive {
                 Directive::Op(id, AdminAction::Change(ref change)) => {
-                    self.decide_change(id, change)
+                    self.decide_change(books, id, change)
                 }
                 Directive::Op(id, AdminAction::CutOff) => {
-                    let totals = self.take_totals().map(|share| Report::Totals(id, share));
-                    self.state.admin.reports.extend(totals);
-                    Some(Report::CutOff(id, self.state.positions.cut_off()))
+                    let totals = books.take_totals().map(|share| Report::Totals(id, share));
+                    self.reports.extend(totals);
+                    Some(Report::CutOff(id, books.state.positions.cut_off()))
                 }
                 Directive::Verify(id) => {
-                    self.state.verify.begin(id, entry.epoch);
+                    self.verify.begin(id, entry.epoch);
                     None
                 }
                 Directive::Cut(tag) => {
-                    self.state.cut.begin(tag, entry.epoch);
+                    self.cut.begin(tag, entry.epoch);
                     None
                 }
                 Directive::Upgrade(rules) => {
@@ -225,68 +232,87 @@ impl Partition {
                 }
                 Directive::ByOperator(..) => None,
                 Directive::LowerLimit(id, account, limit, round) => {
-                    if self.accounts.get(account).is_some_and(|row| row.limit < limit) {
+                    if books.accounts.get(account).is_some_and(|row| row.limit < limit) {
                         Some(Report::NeedsApproval(id, round))
                     } else {
-                        self.decide_change(id, &Change::SetLimit(account, limit))
+                        self.decide_change(books, id, &Change::SetLimit(account, limit))
                     }
                 }
                 Directive::BeginWithTwoPerson => {
-                    self.state.oversight.is_two_person |= next_rules >= Rules::OVERSIGHT;
+                    self.oversight.is_two_person |= next_rules >= Rules::OVERSIGHT;
                     None
                 }
             };
-            self.state.admin.reports.extend(report);
+            self.reports.extend(report);
         }
-        self.state.rules = next_rules;
+        books.state.rules = next_rules;
     }
 
     /// Makes or refuses the change, unless it is to an account of another partition.
-    fn decide_change(&mut self, id: AdminOpId, source: &Change) -> Option<Report> {
+    fn decide_change(
+        &mut self,
+        books: &mut Books,
+        id: AdminOpId,
+        source: &Change,
+    ) -> Option<Report> {
         let change = *source;
-        if change.account().is_some_and(|it| self.placement().of_account(it) != self.id()) {
+        if change.account().is_some_and(|it| books.placement().of_account(it) != books.id()) {
             return None;
         }
-        let checked = self.check_change(change);
+        let checked = self.check_change(books, change);
         let outcome = if checked.is_ok() { Told::Succeeded } else { Told::Declined };
-        if !self.answers.allow(|| Intent::Change(id, change), outcome) {
+        if !books.answers.allow(|| Intent::Change(id, change), outcome) {
             return Some(Report::Undecided(id));
         }
-        let made = checked.and_then(|()| self.make_change(id, change));
-        made.map(|()| self.explain_change(source)).err().map(|it| Report::Refused(id, it))
+        let made = checked.and_then(|()| self.make_change(books, id, change));
+        made.map(|()| books.explain_change(source)).err().map(|it| Report::Refused(id, it))
     }
 
     /// Keeps an operation until the next epoch's reports, or answers it if it was not passed on.
-    fn submit(&mut self, place: usize, origin: CallRef, op: AdminOp) -> Option<Event> {
-        if self.state.oversight.is_off() || self.mandates.passed_on.contains(&place) {
-            let approval = self.mandates.of(origin).and_then(|mandate| mandate.approval);
-            self.state.oversight.approvals.extend(approval.map(|it| (op.id, it)));
-            self.state.admin.submitted.push((origin, op));
+    fn submit(
+        &mut self,
+        books: &mut Books,
+        place: usize,
+        origin: CallRef,
+        op: AdminOp,
+    ) -> Option<Event> {
+        if self.oversight.is_off() || books.mandates.passed_on.contains(&place) {
+            let approval = books.mandates.of(origin).and_then(|mandate| mandate.approval);
+            self.oversight.approvals.extend(approval.map(|it| (op.id, it)));
+            self.submitted.push((origin, op));
             None
-        } else if self.directive_of(origin, &op).is_none() {
-            Some(self.mandates.refusal(origin))
+        } else if books.directive_of(origin, &op).is_none() {
+            Some(books.mandates.refusal(origin))
         } else {
-            Some(self.answer_repeat(origin, StepKey::of_admin_op(op.id)))
+            Some(self.answer_repeat(books, origin, StepKey::of_admin_op(op.id)))
         }
     }
 
-    fn answer_repeat(&self, origin: CallRef, key: StepKey) -> Event {
+    fn answer_repeat(&self, books: &Books, origin: CallRef, key: StepKey) -> Event {
         match self.recent_outcome(key) {
             Some(outcome) => Event::AdminOpFinished(origin, outcome.into()),
-            None => Event::AdminOpUndecided(origin, self.epoch().next()),
+            None => Event::AdminOpUndecided(origin, books.epoch().next()),
         }
     }
 
-    fn write_note(&mut self, origin: CallRef, note: Note, absent_below: ArchiveOffset) -> Event {
+    fn write_note(
+        &mut self,
+        books: &mut Books,
+        origin: CallRef,
+        note: Note,
+        absent_below: ArchiveOffset,
+    ) -> Event {
         let Note { id, attribution, kind, what } = note;
         if !self.is_unaudited(StepKey::of_note(id), absent_below) {
-            return self.answer_repeat(origin, StepKey::of_note(id));
+            return self.answer_repeat(books, origin, StepKey::of_note(id));
         }
-        let outcome = self.write_outcome(AdminOutcome::Noted(id), origin);
-        self.write_audit_entry(attribution, None, AuditAction::Noted { kind, what });
+        let outcome = self.write_outcome(books, AdminOutcome::Noted(id), origin);
+        self.write_audit_entry(books, attribution, None, AuditAction::Noted { kind, what });
         Event::AdminOpFinished(origin, outcome.into())
     }
+}
 
+impl Books {
     fn block_own(&mut self, origin: CallRef, request: OwnBlock) -> Event {
         let change = self.set_own_block(request);
         if change == OwnChange::Made {
@@ -309,42 +335,46 @@ impl Partition {
         self.mandates
             .report(origin, || Some(AuditAction::ChangedOwn(act, request.member, request.account)));
     }
+}
 
+impl Admin {
     /// A batch that would open nothing needs no approval, so a late retry still gets its answer.
     fn open_for_operator(
         &mut self,
+        books: &mut Books,
         origin: CallRef,
         openings: &[Opening],
         batch: OpeningBatch,
     ) -> Event {
-        let is_new = |opening: &Opening| self.accounts.get(opening.account).is_none();
-        if self.mandates.bars(origin) && openings.iter().any(is_new) {
-            return self.mandates.refusal(origin);
+        let is_new = |opening: &Opening| books.accounts.get(opening.account).is_none();
+        if books.mandates.bars(origin) && openings.iter().any(is_new) {
+            return books.mandates.refusal(origin);
         }
-        let approval = self.mandates.of(origin).and_then(|mandate| mandate.approval);
-        Event::Opened(origin, self.open_all(openings, batch, approval))
+        let approval = books.mandates.of(origin).and_then(|mandate| mandate.approval);
+        Event::Opened(origin, self.open_all(books, openings, batch, approval))
     }
 
     fn open_all(
         &mut self,
+        books: &mut Books,
         openings: &[Opening],
         batch: OpeningBatch,
         approval: Option<Approval>,
     ) -> Vec<OpeningResult> {
-        let first_row = self.accounts.len();
+        let first_row = books.accounts.len();
         let mut results = Vec::with_capacity(openings.len());
         for step in openings.chunks(LOOKUPS_TOGETHER) {
-            self.accounts.prefetch(step.iter().map(|opening| opening.account));
+            books.accounts.prefetch(step.iter().map(|opening| opening.account));
             results.extend(step.iter().map(|&terms| {
-                let may_open = self.answers.allow(|| Intent::Opening(terms), Told::Succeeded);
-                if may_open { self.open(terms) } else { OpeningResult::Conflict }
+                let may_open = books.answers.allow(|| Intent::Opening(terms), Told::Succeeded);
+                if may_open { books.open(terms) } else { OpeningResult::Conflict }
             }));
         }
         let opened = openings.iter().zip(&results).filter(|it| *it.1 == OpeningResult::Opened);
         let accounts = opened.clone().map(|(opening, _)| opening.account);
         if let Some((lowest, highest)) = accounts.clone().min().zip(accounts.clone().max()) {
             let range = OpenedRange { count: accounts.count() as u32, lowest, highest };
-            self.state.admin.reports.push(if self.state.oversight.is_off() {
+            self.reports.push(if self.oversight.is_off() {
                 Report::Opened(batch.attribution, AuditAction::Opened(range))
             } else {
                 let mut sums = BTreeMap::<_, OpenedSums>::new();
@@ -356,26 +386,28 @@ impl Partition {
         }
         // This comes after the report, or the audit log would count a resent batch's accounts twice.
         if let Some(id) = batch.id {
-            self.replay_openings(id, openings, &mut results);
-            self.state.admin.recent_batches.note(id, first_row..self.accounts.len());
+            self.replay_openings(books, id, openings, &mut results);
+            self.recent_batches.note(id, first_row..books.accounts.len());
         }
         results
     }
 
     /// Records what came of the previous epoch. Only the admin partition is sent any reports.
-    fn write_audit_log(&mut self, votes: &[&Votes], events: &mut Vec<Event>) {
+    fn write_audit_log(&mut self, books: &mut Books, votes: &[&Votes], events: &mut Vec<Event>) {
         let reports = || votes.iter().flat_map(|votes| &votes.reports);
         for report in reports() {
             match report {
-                Report::Opened(by, action) => self.write_audit_entry(*by, None, action.clone()),
-                Report::Act(act) => self.write_audit_entry(act.0, act.1, act.2.clone()),
+                Report::Opened(by, action) => {
+                    self.write_audit_entry(books, *by, None, action.clone())
+                }
+                Report::Act(act) => self.write_audit_entry(books, act.0, act.1, act.2.clone()),
                 _ => {}
             }
         }
-        let approvals = mem::take(&mut self.state.oversight.approvals);
+        let approvals = mem::take(&mut self.oversight.approvals);
         // The window may be shorter than an entry, whose repeats the earlier rules have kept.
         let mut written = BTreeMap::new();
-        for (origin, op) in mem::take(&mut self.state.admin.submitted) {
+        for (origin, op) in mem::take(&mut self.submitted) {
             let left_out = reports().find_map(|report| match *report {
                 Report::NeedsApproval(id, round) if id == op.id => Some(round),
                 _ => None,
@@ -385,15 +417,15 @@ impl Partition {
                 (Some(earlier), _) => Event::AdminOpFinished(origin, earlier.into()),
                 (None, Some(round)) => Event::NeedsApproval(origin, round),
                 (None, None) if reports().any(|it| *it == Report::Undecided(op.id)) => {
-                    Event::AdminOpUndecided(origin, self.epoch().next())
+                    Event::AdminOpUndecided(origin, books.epoch().next())
                 }
                 (None, None) => {
-                    let action = self.conclude(op, reports());
+                    let action = self.conclude(books, op, reports());
                     let outcome = action.outcome().expect("it is an admin operation's");
-                    let outcome = self.write_outcome(outcome, origin);
+                    let outcome = self.write_outcome(books, outcome, origin);
                     written.insert(op.id, outcome);
                     let approval = approvals.iter().find(|it| it.0 == op.id).map(|it| it.1);
-                    self.write_audit_entry(op.attribution, approval, action);
+                    self.write_audit_entry(books, op.attribution, approval, action);
                     Event::AdminOpFinished(origin, outcome.into())
                 }
             });
@@ -403,6 +435,7 @@ impl Partition {
     /// Gathers the reports on one operation, and stores the cut-off if it took one.
     fn conclude<'a>(
         &mut self,
+        books: &mut Books,
         AdminOp { id, action, attribution }: AdminOp,
         mut reports: impl Iterator<Item = &'a Report> + Clone,
     ) -> AuditAction {
@@ -417,13 +450,13 @@ impl Partition {
             Report::CutOff(of, share) if *of == id => Some(share),
             _ => None,
         });
-        let cutoff = Cutoff::sum(shares, attribution.at_unix_ms);
+        let cutoff = Positions::sum(shares, attribution.at_unix_ms);
         let totals = reports.filter_map(|report| match report {
             Report::Totals(of, share) if *of == id => Some(share.clone()),
             _ => None,
         });
         let action = AuditAction::CutOff { id, cutoff: cutoff.number };
-        self.write_cutoff(cutoff, totals.reduce(CutoffTotals::plus));
+        self.write_cutoff(books, cutoff, totals.reduce(CutoffTotals::plus));
         action
     }
 }

@@ -9,24 +9,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZeroU64;
 use std::ops::Range;
 
+use model::{Opening, OpeningBatch, OpeningResult};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attribution, Opening, OpeningResult, Partition};
-
-/// Who sent a batch of openings, and under which ID.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct OpeningBatch {
-    /// Every attempt of one batch has the same ID. It decides only between [`OpeningResult::Opened`]
-    /// and [`OpeningResult::AlreadyOpen`].
-    pub id: Option<NonZeroU64>,
-    pub attribution: Attribution,
-}
-
-impl OpeningBatch {
-    /// How many batches a partition remembers. An import resends a batch for a minute, while its
-    /// other batches go on, and this many of them hold 160 million accounts.
-    pub const REMEMBERED: usize = 1 << 14;
-}
+use crate::{Admin, Books};
 
 /// The rows that each batch has added, oldest first. A batch that added none is left out.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -43,15 +29,16 @@ impl RecentBatches {
     }
 }
 
-impl Partition {
+impl Admin {
     /// Reports the accounts that an earlier attempt of this batch has opened as that attempt did.
     pub(crate) fn replay_openings(
         &self,
+        books: &Books,
         id: NonZeroU64,
         openings: &[Opening],
         results: &mut [OpeningResult],
     ) {
-        let attempts = self.state.admin.recent_batches.0.iter().filter(|(it, _)| *it == id);
+        let attempts = self.recent_batches.0.iter().filter(|(it, _)| *it == id);
         // The ranges ascend. They may cover millions of rows, if a caller uses one ID for every batch.
         let ranges: Vec<_> = attempts.map(|(_, rows)| rows).collect();
         let was_added = |row: usize| {
@@ -62,7 +49,7 @@ impl Partition {
         for (opening, result) in openings.iter().zip(results) {
             // An account that is in the batch twice was opened only by the first of the two.
             if *result == OpeningResult::AlreadyOpen
-                && self.accounts.place_of(opening.account).is_some_and(was_added)
+                && books.accounts.place_of(opening.account).is_some_and(was_added)
                 && replayed.insert(opening.account)
             {
                 *result = OpeningResult::Opened;
@@ -74,6 +61,7 @@ impl Partition {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::books::State;
     use crate::{Balance, PartitionId, Placement};
 
     /// A caller may give all its batches one ID, and every transfer waits while a batch is executed.
@@ -81,12 +69,13 @@ mod tests {
     #[test]
     fn a_batch_reads_no_rows_of_other_batches_that_had_its_id() {
         let placement = Placement { key: [0; 16], partitions: 1.try_into().unwrap() };
-        let mut partition = Partition::new(PartitionId(0), placement);
+        let (mut admin, mut books) =
+            (Admin::new(&placement), Books::empty(State::new(PartitionId(0), placement, 1)));
         let (account, member) = (1.try_into().unwrap(), 1.try_into().unwrap());
         let openings = [Opening::new(account, member, Balance(0), Default::default()).unwrap()];
         let batch = OpeningBatch { id: Some(NonZeroU64::MIN), ..Default::default() };
-        assert_eq!(partition.open_all(&openings, batch, None), [OpeningResult::Opened]);
-        partition.state.admin.recent_batches.note(NonZeroU64::MIN, 1..1_000);
-        assert_eq!(partition.open_all(&openings, batch, None), [OpeningResult::Opened]);
+        assert_eq!(admin.open_all(&mut books, &openings, batch, None), [OpeningResult::Opened]);
+        admin.recent_batches.note(NonZeroU64::MIN, 1..1_000);
+        assert_eq!(admin.open_all(&mut books, &openings, batch, None), [OpeningResult::Opened]);
     }
 }

@@ -17,10 +17,15 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::Arc;
 
+use model::{
+    Acts, Approval, Attribution, AuditAction, Cover, KeySerial, KeyedStep, Proposal,
+    ProposalAnswer, ProposalNumber, ProposalQuery, ProposalRefusal, ProposalStep, Rules, Timestamp,
+    Voter,
+};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Attribution, AuditAction, OperatorName, Partition, Rules, Timestamp};
+use crate::{Admin, Books};
 
 const OPEN_MAX: usize = 10_000;
 const OPEN_BYTES_MAX: usize = 16 << 20;
@@ -28,112 +33,9 @@ const OPEN_BYTES_MAX: usize = 16 << 20;
 const LISTED_MAX: usize = 100;
 const LISTED_ACTS_MAX: usize = 10;
 
-pub type ProposalNumber = u64;
-pub type Acts = Arc<BTreeSet<String>>;
-
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Proposal {
-    pub number: ProposalNumber,
-    /// In a list, only the first few of `count`.
-    pub acts: Acts,
-    pub count: usize,
-    pub proposed_by: OperatorName,
-    pub approved_by: Option<OperatorName>,
-    /// The settlement time from which it can neither be approved nor carried out.
-    pub expires: Timestamp,
-}
-
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Approval {
-    pub proposal: ProposalNumber,
-    pub proposed_by: OperatorName,
-    pub approved_by: OperatorName,
-    pub expires: Timestamp,
-}
-
-/// The serial number of an operator's certificate.
-pub type KeySerial = [u8; 16];
-
-/// Who has proposed or approved something. A vote from before rules 5 has no key.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-pub struct Voter {
-    pub name: OperatorName,
-    pub key: Option<KeySerial>,
-}
-
 /// The keys of each proposal's proposer and approver. Only the admin partition has any.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct VotingKeys(RedBlackTreeMapSync<ProposalNumber, [Option<KeySerial>; 2]>);
-
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct KeyedStep {
-    pub by: Attribution,
-    pub key: KeySerial,
-    pub step: ProposalStep,
-    /// Their proposals are dropped first.
-    pub revoked: BTreeSet<Voter>,
-}
-
-/// An approval for the first `len` of the acts that were asked about.
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Cover {
-    pub approval: Approval,
-    pub len: usize,
-    /// Whose keys must not have been revoked.
-    pub voters: Vec<Voter>,
-}
-
-/// Each step may be repeated.
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum ProposalStep {
-    /// If an open proposal has the same acts, that is the answer.
-    Propose {
-        acts: Acts,
-        seconds: u32,
-    },
-    Approve(ProposalNumber),
-    /// Any one operator may cancel a proposal, also after it has been approved.
-    Cancel(ProposalNumber),
-}
-
-impl ProposalStep {
-    /// The length of its acts.
-    pub fn len_in_bytes(&self) -> usize {
-        match self {
-            Self::Propose { acts, .. } => acts.iter().map(String::len).sum(),
-            Self::Approve(_) | Self::Cancel(_) => 0,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum ProposalQuery {
-    One(ProposalNumber),
-    After(ProposalNumber),
-}
-
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum ProposalAnswer {
-    One(Proposal),
-    List { is_two_person: bool, proposals: Vec<Proposal> },
-    Refused(ProposalRefusal),
-}
-
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
-pub enum ProposalRefusal {
-    #[error(
-        "no open proposal has this number; it may have expired or been cancelled, or a key that voted for it may have been revoked"
-    )]
-    Unknown,
-    #[error("you proposed this, so another operator must approve it")]
-    OwnProposal,
-    #[error("too many proposals are open; cancel some, or wait until they expire")]
-    TooMany,
-    #[error(
-        "account {0} does not exist, so an approval could not say whose it is; open it first, or leave it out"
-    )]
-    UnknownAccount(AccountId),
-}
 
 /// Each with the bytes of its acts. Those that have expired are dropped at the next step.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -148,23 +50,24 @@ impl Proposals {
     }
 }
 
-impl Partition {
+impl Admin {
     fn open_proposals(
         &self,
+        books: &Books,
         from: Bound<ProposalNumber>,
         revoked: &BTreeSet<Voter>,
     ) -> impl Iterator<Item = &Proposal> {
-        let all = self.state.oversight.proposals.0.range((from, Bound::Unbounded));
-        all.map(|(_, (proposal, _))| proposal).filter(|it| self.is_open(it, revoked))
+        let all = self.oversight.proposals.0.range((from, Bound::Unbounded));
+        all.map(|(_, (proposal, _))| proposal).filter(|it| self.is_open(books, it, revoked))
     }
 
-    fn is_open(&self, proposal: &Proposal, revoked: &BTreeSet<Voter>) -> bool {
-        self.time() < proposal.expires && !self.voters_of(proposal).any(|it| revoked.contains(&it))
+    fn is_open(&self, books: &Books, proposal: &Proposal, revoked: &BTreeSet<Voter>) -> bool {
+        books.time() < proposal.expires && !self.voters_of(proposal).any(|it| revoked.contains(&it))
     }
 
     /// There are none before rules 5, when a revoked key could not be told from its replacement.
     fn voters_of(&self, proposal: &Proposal) -> impl Iterator<Item = Voter> + use<> {
-        let all = self.state.voting_keys.as_ref();
+        let all = self.voting_keys.as_ref();
         let keys = all.map(|it| it.0.get(&proposal.number).copied().unwrap_or_default());
         let names = [Some(proposal.proposed_by), proposal.approved_by];
         let votes = names.into_iter().zip(keys.into_iter().flatten());
@@ -172,22 +75,27 @@ impl Partition {
     }
 
     /// Those of all open proposals, or `None` before rules 5.
-    pub fn voters(&self) -> Option<BTreeSet<Voter>> {
-        self.state.voting_keys.as_ref()?;
+    pub(crate) fn voters(&self, books: &Books) -> Option<BTreeSet<Voter>> {
+        self.voting_keys.as_ref()?;
         let nobody = BTreeSet::new();
-        let open = self.open_proposals(Bound::Unbounded, &nobody);
+        let open = self.open_proposals(books, Bound::Unbounded, &nobody);
         Some(open.flat_map(|it| self.voters_of(it)).collect())
     }
 
-    pub fn proposals(&self, query: ProposalQuery, revoked: &BTreeSet<Voter>) -> ProposalAnswer {
+    pub(crate) fn proposals(
+        &self,
+        books: &Books,
+        query: ProposalQuery,
+        revoked: &BTreeSet<Voter>,
+    ) -> ProposalAnswer {
         match query {
-            ProposalQuery::One(number) => self.open_proposal(number, revoked).into(),
+            ProposalQuery::One(number) => self.open_proposal(books, number, revoked).into(),
             ProposalQuery::After(number) => {
                 let abridged = |it: &Proposal| Proposal {
                     acts: Arc::new(it.acts.iter().take(LISTED_ACTS_MAX).cloned().collect()),
                     ..*it
                 };
-                let open = self.open_proposals(Bound::Excluded(number), revoked);
+                let open = self.open_proposals(books, Bound::Excluded(number), revoked);
                 let proposals = open.take(LISTED_MAX).map(abridged).collect();
                 ProposalAnswer::List { is_two_person: self.is_two_person(), proposals }
             }
@@ -196,18 +104,24 @@ impl Partition {
 
     fn open_proposal(
         &self,
+        books: &Books,
         number: ProposalNumber,
         revoked: &BTreeSet<Voter>,
     ) -> Result<Proposal, ProposalRefusal> {
-        let first = self.open_proposals(Bound::Included(number), revoked).next();
+        let first = self.open_proposals(books, Bound::Included(number), revoked).next();
         first.filter(|it| it.number == number).cloned().ok_or(ProposalRefusal::Unknown)
     }
 
     /// The first approval that covers the longest start of these acts. Before rules 5 it must cover them all,
     /// since nothing would keep a late copy of the rest from passing under it.
-    pub fn approval_of(&self, acts: &[String], revoked: &BTreeSet<Voter>) -> Option<Cover> {
-        let least = if self.rules() >= Rules::V5 { acts.len().min(1) } else { acts.len() };
-        let approved = self.open_proposals(Bound::Unbounded, revoked).filter_map(|it| {
+    pub(crate) fn approval_of(
+        &self,
+        books: &Books,
+        acts: &[String],
+        revoked: &BTreeSet<Voter>,
+    ) -> Option<Cover> {
+        let least = if books.rules() >= Rules::V5 { acts.len().min(1) } else { acts.len() };
+        let approved = self.open_proposals(books, Bound::Unbounded, revoked).filter_map(|it| {
             let len = acts.iter().take_while(|&act| it.acts.contains(act)).count();
             (len >= least).then_some((it, it.approved_by?, len))
         });
@@ -219,9 +133,10 @@ impl Partition {
 
     pub(crate) fn take_keyed_step(
         &mut self,
+        books: &mut Books,
         KeyedStep { by, key, step, revoked }: KeyedStep,
     ) -> Result<Proposal, ProposalRefusal> {
-        self.drop_ended_proposals(&revoked);
+        self.drop_ended_proposals(books, &revoked);
         let (audited, place) = (
             self.audit_entry_count(),
             match step {
@@ -230,10 +145,10 @@ impl Partition {
                 ProposalStep::Cancel(_) => None,
             },
         );
-        let proposal = self.take_proposal_step(by, step)?;
+        let proposal = self.take_proposal_step(books, by, step)?;
         // A repeat writes no audit entry, and is no vote.
         if let Some(place) = place.filter(|_| self.audit_entry_count() > audited)
-            && let Some(VotingKeys(all)) = &mut self.state.voting_keys
+            && let Some(VotingKeys(all)) = &mut self.voting_keys
         {
             let mut keys = all.get(&proposal.number).copied().unwrap_or_default();
             keys[place] = Some(key);
@@ -242,31 +157,32 @@ impl Partition {
         Ok(proposal)
     }
 
-    fn drop_ended_proposals(&mut self, revoked: &BTreeSet<Voter>) {
-        let all = self.state.oversight.proposals.0.values().map(|(proposal, _)| proposal);
-        let ended = all.filter(|it| !self.is_open(it, revoked)).map(|it| it.number);
+    fn drop_ended_proposals(&mut self, books: &mut Books, revoked: &BTreeSet<Voter>) {
+        let all = self.oversight.proposals.0.values().map(|(proposal, _)| proposal);
+        let ended = all.filter(|it| !self.is_open(books, it, revoked)).map(|it| it.number);
         Vec::from_iter(ended).into_iter().for_each(|number| self.drop_proposal(number));
     }
 
     fn drop_proposal(&mut self, number: ProposalNumber) {
-        self.state.oversight.proposals.0.remove_mut(&number);
-        self.state.voting_keys.iter_mut().for_each(|keys| _ = keys.0.remove_mut(&number));
+        self.oversight.proposals.0.remove_mut(&number);
+        self.voting_keys.iter_mut().for_each(|keys| _ = keys.0.remove_mut(&number));
     }
 
     pub(crate) fn take_proposal_step(
         &mut self,
+        books: &mut Books,
         by: Attribution,
         step: ProposalStep,
     ) -> Result<Proposal, ProposalRefusal> {
         let nobody = BTreeSet::new();
-        self.drop_ended_proposals(&nobody);
+        self.drop_ended_proposals(books, &nobody);
         match step {
-            ProposalStep::Propose { acts, seconds } => self.propose(by, acts, seconds),
-            ProposalStep::Approve(number) => self.approve(by, number),
+            ProposalStep::Propose { acts, seconds } => self.propose(books, by, acts, seconds),
+            ProposalStep::Approve(number) => self.approve(books, by, number),
             ProposalStep::Cancel(number) => {
-                let proposal = self.open_proposal(number, &nobody)?;
+                let proposal = self.open_proposal(books, number, &nobody)?;
                 self.drop_proposal(number);
-                self.write_audit_entry(by, None, AuditAction::Cancelled(number));
+                self.write_audit_entry(books, by, None, AuditAction::Cancelled(number));
                 Ok(proposal)
             }
         }
@@ -274,11 +190,12 @@ impl Partition {
 
     fn propose(
         &mut self,
+        books: &mut Books,
         by: Attribution,
         acts: Acts,
         seconds: u32,
     ) -> Result<Proposal, ProposalRefusal> {
-        let (all, bytes) = (&self.state.oversight.proposals.0, acts.iter().map(String::len).sum());
+        let (all, bytes) = (&self.oversight.proposals.0, acts.iter().map(String::len).sum());
         if let Some((same, _)) = all.values().find(|it| it.1 == bytes && it.0.acts == acts) {
             return Ok(same.clone());
         }
@@ -286,20 +203,26 @@ impl Partition {
         if all.size() >= OPEN_MAX || used + bytes > OPEN_BYTES_MAX {
             return Err(ProposalRefusal::TooMany);
         }
-        let expires = Timestamp(self.time().0.saturating_add(1000 * u64::from(seconds)));
-        self.write_audit_entry(by, None, AuditAction::Proposed { acts: acts.clone(), expires });
+        let expires = Timestamp(books.time().0.saturating_add(1000 * u64::from(seconds)));
+        self.write_audit_entry(
+            books,
+            by,
+            None,
+            AuditAction::Proposed { acts: acts.clone(), expires },
+        );
         let (number, count, proposed_by) = (self.audit_entry_count(), acts.len(), by.operator);
         let proposal = Proposal { number, acts, count, proposed_by, approved_by: None, expires };
-        self.state.oversight.proposals.0.insert_mut(number, (proposal.clone(), bytes));
+        self.oversight.proposals.0.insert_mut(number, (proposal.clone(), bytes));
         Ok(proposal)
     }
 
     fn approve(
         &mut self,
+        books: &mut Books,
         by: Attribution,
         number: ProposalNumber,
     ) -> Result<Proposal, ProposalRefusal> {
-        let all = &mut self.state.oversight.proposals.0;
+        let all = &mut self.oversight.proposals.0;
         let (proposal, _) = all.get_mut(&number).ok_or(ProposalRefusal::Unknown)?;
         // A person is a name. A second certificate with the same name is the same person.
         if proposal.proposed_by == by.operator {
@@ -309,14 +232,8 @@ impl Partition {
         proposal.approved_by.get_or_insert(by.operator);
         let proposal = proposal.clone();
         if is_new {
-            self.write_audit_entry(by, None, AuditAction::Approved(number));
+            self.write_audit_entry(books, by, None, AuditAction::Approved(number));
         }
         Ok(proposal)
-    }
-}
-
-impl From<Result<Proposal, ProposalRefusal>> for ProposalAnswer {
-    fn from(result: Result<Proposal, ProposalRefusal>) -> Self {
-        result.map_or_else(Self::Refused, Self::One)
     }
 }

@@ -3,14 +3,14 @@
 
 use std::sync::Arc;
 
+use model::{
+    ArchiveOffset, AuditEntry, CutoffNumber, CutoffReport, CutoffTotals, MemberId, Record,
+};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::archived_log::List;
-use crate::{
-    ArchiveOffset, AuditEntry, AuditLog, CutoffNumber, CutoffReport, CutoffTotals, MemberId,
-    Partition, Record, ScanResult,
-};
+use crate::{AuditLog, Partition, ScanResult};
 
 /// A page takes no more entries once it has this many bytes of them.
 const ENTRY_BYTES_MAX: usize = 512 << 10;
@@ -48,10 +48,10 @@ pub struct AuditScan {
 
 impl Partition {
     pub fn plan_audit(&self, request: AuditRequest) -> AuditScan {
-        let log = &self.state.oversight.log;
+        let log = &self.admin.oversight.log;
         AuditScan {
             request,
-            in_memory: self.state.admin.audit_log.clone(),
+            in_memory: self.admin.audit_log.clone(),
             totals_in_memory: self.state.payments.cutoff_totals.clone(),
             entries: log.entries.clone(),
             cutoffs: log.cutoffs.clone(),

@@ -1,51 +1,12 @@
-//! One partition's part of the list of a member's declined payments, oldest first.
-//!
-//! A decision lies in its ID's partition, which does not know whose it is. So the debit's partition writes
-//! a record of its own, in an index like the `feed`'s. Times never go back, so a binary search finds one.
-//!
-//! That record adds about 50 bytes to a declined plain transfer: see
-//! journal/decisions/211-declines-are-listed-for-every-member.md.
+//! Reads one partition's part of the list of a member's declined payments, which `books::declines` writes.
 
+use model::{ArchiveOffset, Decline, MemberId, PartitionId, Record, TimeSpan, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::query::feed::Index;
+use crate::Books;
+use crate::books::declines::DeclineLists;
+use crate::books::feeds::Index;
 use crate::query::old_records::LocalRecords;
-use crate::{
-    AccountId, Amount, ArchiveOffset, DeclineReason, Leg, Map, MemberId, Partition, PartitionId,
-    Payment, PaymentStep, Record, Reference, StepKey, TimeSpan, Timestamp,
-};
-
-/// A declined step, as the owner of the account that it would have debited sees it.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Decline {
-    pub key: StepKey,
-    pub debit: AccountId,
-    pub first: Leg,
-    pub total: Amount,
-    pub reference: Reference,
-    pub reason: DeclineReason,
-    pub time: Timestamp,
-}
-
-impl Decline {
-    pub(crate) fn of(step: &PaymentStep, reason: DeclineReason, time: Timestamp) -> Self {
-        let Payment { debit, legs, reference, .. } = step.payment;
-        let (key, first, total) = (step.key(), legs.first(), legs.total());
-        Self { key, debit, first, total, reference, reason, time }
-    }
-}
-
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub(crate) struct DeclineLists {
-    pub listed_after: Timestamp,
-    members: Map<MemberId, Index>,
-}
-
-impl DeclineLists {
-    pub fn new(listed_after: Timestamp) -> Self {
-        Self { listed_after, members: Map::default() }
-    }
-}
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct DeclinesRequest {
@@ -79,7 +40,7 @@ pub struct DeclinesScan {
     page: DeclinesScanResult,
 }
 
-impl Partition {
+impl Books {
     pub fn plan_declines(&self, request: DeclinesRequest) -> DeclinesScan {
         let DeclineLists { listed_after, members } = &self.state.payments.declines;
         let page = DeclinesScanResult {
@@ -93,17 +54,6 @@ impl Partition {
         };
         let index = members.get(&request.member).cloned().unwrap_or_default();
         DeclinesScan { request, index, local: self.local_records(), page }
-    }
-
-    /// Lists a step that this partition has just declined.
-    pub(crate) fn list_decline(&mut self, step: &PaymentStep, reason: DeclineReason) {
-        if !self.state.payments.is_off()
-            && let Some(row) = self.accounts.get(step.payment.debit)
-        {
-            let decline = Decline::of(step, reason, self.time());
-            let index = self.state.payments.declines.members.entry(row.member).or_default();
-            index.write(&Record::Declined(row.member, decline), &mut self.records);
-        }
     }
 }
 

@@ -6,8 +6,6 @@
 pub(crate) mod audit;
 pub(crate) mod declines;
 pub(crate) mod feed;
-mod old_records;
-mod runs_by_account;
+pub(crate) mod old_records;
 pub(crate) mod scan;
-pub(crate) mod skip_links;
 pub(crate) mod statement;

@@ -1,9 +1,10 @@
 //! Lets a scan leave out the records that are only in object storage, if it can tell that it needs none.
 //! Otherwise stores that are down would stop a question about today.
 
+use model::{ArchiveBatch, ArchiveOffset, Record, Timestamp};
 use serde::Serialize;
 
-use crate::{ArchiveBatch, ArchiveOffset, Partition, Record, Timestamp};
+use crate::Books;
 
 /// Most records have a time, so one of the first few on the disk will.
 const PROBES_MAX: usize = 64;
@@ -15,7 +16,7 @@ pub(crate) struct LocalRecords {
     end: ArchiveOffset,
 }
 
-impl Partition {
+impl Books {
     pub(crate) fn local_records(&self) -> LocalRecords {
         LocalRecords { start: self.watermark().offset(), end: self.archive_end() }
     }

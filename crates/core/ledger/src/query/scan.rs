@@ -4,71 +4,12 @@
 //! Records never change, so the scan needs nothing more from the partition, and gives the same
 //! result on any replica.
 
-use std::ops::Deref;
-
+use model::{ArchiveOffset, AuditEntry, CutoffReport, MemberId, Record};
 use serde::{Deserialize, Serialize};
 
-use crate::query::declines::{DeclinesScan, DeclinesScanResult};
-use crate::query::feed::{FeedScan, FeedScanResult};
-use crate::query::statement::{StatementScan, StatementScanResult};
-use crate::{
-    AccountId, ArchiveOffset, AuditEntry, AuditScan, Balance, CutoffNumber, CutoffReport, MemberId,
-    Posting, PostingDetail, Record, Timestamp, TransferId,
-};
-
-/// A posting as its member sees it.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Movement {
-    pub transfer: TransferId,
-    pub account: AccountId,
-    /// This is `None` for a funding or a withdrawal. The other side is then the issuer, and `transfer`
-    /// is the ID of the admin operation.
-    pub counterparty: Option<AccountId>,
-    /// Negative for a debit.
-    pub change: i64,
-    pub balance: Balance,
-    /// The first cut-off that holds it.
-    pub cutoff: CutoffNumber,
-    /// The settlement time.
-    pub time: Timestamp,
-}
-
-impl From<Posting> for Movement {
-    fn from(
-        Posting { transfer, account, change, balance, cutoff, time, counterparty, .. }: Posting,
-    ) -> Self {
-        Self { transfer, account, change, balance, cutoff, time, counterparty }
-    }
-}
-
-/// A posting, with its detail unless it is a funding's or a plain transfer's.
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Line {
-    pub movement: Movement,
-    pub detail: Option<Box<PostingDetail>>,
-    /// Whether an operator made the payment in a member's name. Only a feed says so.
-    pub by_operator: bool,
-}
-
-impl From<Movement> for Line {
-    fn from(movement: Movement) -> Self {
-        Self { movement, detail: None, by_operator: false }
-    }
-}
-
-impl Deref for Line {
-    type Target = Movement;
-
-    fn deref(&self) -> &Movement {
-        &self.movement
-    }
-}
-
-impl From<(&Posting, Option<&PostingDetail>)> for Line {
-    fn from((&posting, detail): (&Posting, Option<&PostingDetail>)) -> Self {
-        Self { movement: posting.into(), detail: detail.copied().map(Box::new), by_operator: false }
-    }
-}
+use crate::query::declines::DeclinesScan;
+use crate::query::statement::StatementScan;
+use crate::{AuditScan, DeclinesScanResult, FeedScan, FeedScanResult, StatementScanResult};
 
 #[derive(Clone, Debug, Serialize)]
 pub enum Scan {

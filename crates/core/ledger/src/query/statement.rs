@@ -4,23 +4,15 @@
 //! Invariant: the opening balance plus the postings shown equals the closing balance. At a cut-off,
 //! the closing balances of a member's accounts add up to its position.
 
+use model::{AccountId, ArchiveOffset, Balance, Line, MemberId, Period, Record, Rest, TimeSpan};
 use serde::{Deserialize, Serialize};
 
-use crate::model::account_table::Row;
+use crate::Books;
+use crate::books::account_table::Row;
 use crate::query::old_records::LocalRecords;
-use crate::{
-    AccountId, ArchiveOffset, Balance, CutoffNumber, Line, MemberId, Partition, Record, TimeSpan,
-};
 
 /// The most records that one page visits, which bounds how long it occupies the disk.
 const STEPS_MAX: usize = 4096;
-
-/// The postings after one cut-off, up to and including another. Cut-off 0 is the beginning.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Period {
-    pub after: CutoffNumber,
-    pub through: Option<CutoffNumber>,
-}
 
 /// The cursor from which the next page continues. It holds a raw offset in the archive, so one that
 /// comes from a client must be authenticated before it is used.
@@ -46,36 +38,6 @@ pub struct StatementScanResult {
     pub is_final: bool,
 }
 
-/// What follows a page of a statement.
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum Rest<Place> {
-    From(Place),
-    /// The statement is complete. This was the balance before its oldest posting.
-    OpeningBalance(Balance),
-}
-
-/// For each cut-off in whose period accounts were opened, where the first of those openings is in
-/// the archive. An opening's own record does not say which cut-off it belongs to.
-#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
-pub(crate) struct FirstOpenings(Vec<(CutoffNumber, ArchiveOffset)>);
-
-impl FirstOpenings {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn note(&mut self, cutoff: CutoffNumber, at: ArchiveOffset) {
-        if self.0.last().is_none_or(|&(last, _)| last < cutoff) {
-            self.0.push((cutoff, at));
-        }
-    }
-
-    /// The first opening that this cut-off does not include, if there is one.
-    fn after(&self, cutoff: CutoffNumber) -> Option<ArchiveOffset> {
-        self.0.get(self.0.partition_point(|&(it, _)| it <= cutoff)).map(|&(_, at)| at)
-    }
-}
-
 #[derive(Clone, Debug, Serialize)]
 pub struct StatementScan {
     pub(crate) member: MemberId,
@@ -89,7 +51,7 @@ pub struct StatementScan {
     is_final: bool,
 }
 
-impl Partition {
+impl Books {
     /// `None` unless the account is known and the period's cut-offs are complete here.
     pub fn plan_statement(&self, request: StatementRequest) -> Option<StatementScan> {
         let Period { after, through } = request.period;

@@ -7,11 +7,12 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use crate::payments::holds::{HeldFunds, Holds};
-use crate::{
+use model::{
     AccountId, ArchiveOffset, Discrepancy, HoldEvent, HoldNews, Leg, Payment, Placement, Record,
     StepAction, StepDecision, StepDigest,
 };
+
+use crate::books::holds::{HeldFunds, Holds};
 
 /// How many returns are checked in one reading. Two such sets take about 250 MB.
 const RETURNS_MAX: usize = 1 << 22;

@@ -6,7 +6,7 @@
 
 use std::mem;
 
-use crate::{ArchiveOffset, Discrepancy, Placement, StepKey};
+use model::{ArchiveOffset, Discrepancy, Placement, StepKey};
 
 /// These take 200 MB.
 const KEYS_MAX: usize = 1 << 23;

@@ -4,49 +4,15 @@
 //! totals are reduced to a fingerprint that is linear in them, and the fingerprints are added up over
 //! the partitions. `held` is left out, since no posting says how much its post released.
 
-use std::collections::BTreeMap;
 use std::mem;
 
-use serde::{Deserialize, Serialize};
+use model::{CutoffNumber, MemberId, MemberTotals, Piece, Placement, Posting, UncountedPostings};
 
-use crate::admin::Report;
 use crate::admin::archived_log::CutoffReader;
-use crate::admin::totals::RunningTotals;
-use crate::partition::State;
-use crate::{CutoffNumber, MemberId, MemberTotals, Piece, Placement, Posting};
-
-/// For each cut-off, the fingerprint of its postings less that of its totals, unless that is zero.
-#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct UncountedPostings {
-    periods: BTreeMap<CutoffNumber, i128>,
-    /// The periods up to this one may have postings from before the rules kept totals.
-    partial_through: CutoffNumber,
-}
-
-impl UncountedPostings {
-    /// The first cut-off with wrong totals, once every partition has been merged. It may be the one that
-    /// is still to be taken.
-    pub fn first_cutoff(&self) -> Option<CutoffNumber> {
-        self.periods.keys().copied().find(|&it| it > self.partial_through)
-    }
-
-    pub(super) fn merge(&mut self, other: &Self) {
-        self.partial_through = self.partial_through.max(other.partial_through);
-        other.periods.iter().for_each(|(&cutoff, &part)| self.add(cutoff, part));
-    }
-
-    fn add(&mut self, cutoff: CutoffNumber, part: i128) {
-        let sum = self.periods.remove(&cutoff).unwrap_or(0).wrapping_add(part);
-        self.periods.extend((sum != 0).then_some((cutoff, sum)));
-    }
-
-    fn subtract(&mut self, cutoff: CutoffNumber, is_partial: bool, totals: i128) {
-        if is_partial {
-            self.partial_through = self.partial_through.max(cutoff);
-        }
-        self.add(cutoff, totals.wrapping_neg());
-    }
-}
+use crate::books::State;
+use crate::books::totals::RunningTotals;
+use crate::messages::admin::Report;
+use crate::stored::StoredState;
 
 /// Counts one partition's postings again, a period at a time.
 #[derive(Debug)]
@@ -58,8 +24,8 @@ pub(super) struct Recount {
 }
 
 impl Recount {
-    pub fn of(state: &State, mut rest: impl FnMut()) -> Self {
-        let State { placement: key, positions, payments, admin, .. } = state;
+    pub fn of(state: &StoredState, mut rest: impl FnMut()) -> Self {
+        let StoredState { books: State { placement: key, positions, payments, .. }, admin } = state;
         let (mut uncounted, running) = (UncountedPostings::default(), &payments.running_totals);
         for (&cutoff, totals) in &payments.cutoff_totals {
             uncounted.subtract(cutoff, totals.is_partial, fingerprint(&totals.members, key));

@@ -66,7 +66,7 @@ fn an_operation_that_is_half_done_at_a_checkpoint_is_finished_after_a_restart() 
     bank.send_op(1, AdminAction::Change(Close(account(1))));
     bank.send_op(2, CutOff);
     bank.run_epoch();
-    assert!(bank.replica(ADMIN).partition().has_unfinished_admin_work());
+    assert!(bank.replica(ADMIN).partition().admin().has_unfinished_admin_work());
     let checkpoints = bank.checkpoints();
     bank.restart(checkpoints);
     assert_eq!((bank.refusal(1), bank.positions(1)), (None, None));
@@ -75,7 +75,7 @@ fn an_operation_that_is_half_done_at_a_checkpoint_is_finished_after_a_restart() 
         (bank.refusal(1), bank.positions(1)),
         (Some(Some(Refusal::NotEmpty)), Some(vec![5]))
     );
-    assert!(!bank.replica(ADMIN).partition().has_unfinished_admin_work());
+    assert!(!bank.replica(ADMIN).partition().admin().has_unfinished_admin_work());
 }
 
 #[test]

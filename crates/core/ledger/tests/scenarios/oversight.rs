@@ -226,8 +226,11 @@ fn no_grave_act_takes_effect_without_an_approval_that_is_in_time_and_none_uses_i
             assert_eq!(bank.change_as_operator(id, change, approval), works, "{change}");
         }
         let ledger = bank.replica(bank.partition_of(1)).partition();
-        let state =
-            (bank.balance(1), ledger.account(one).unwrap().limit.get(), ledger.is_two_person());
+        let state = (
+            bank.balance(1),
+            ledger.account(one).unwrap().limit.get(),
+            ledger.admin().is_two_person(),
+        );
         assert_eq!(state, if works { (90, 11, false) } else { (100, 10, true) });
     }
     assert_eq!(bank.audit_log().iter().filter(|entry| entry.approval == valid).count(), 7);

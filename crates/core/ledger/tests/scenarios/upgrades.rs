@@ -177,7 +177,7 @@ fn a_loss_that_takes_the_rules_back_brings_the_two_person_rule_back_with_them() 
         bank.exchange();
         bank.queue(ADMIN, Command::Upgrade(Upgrade::of_new_ledger(Rules::NEWEST).into()));
         bank.run_epoch();
-        let is_on = |it| bank.replica(it).partition().is_two_person();
+        let is_on = |it| bank.replica(it).partition().admin().is_two_person();
         assert!(bank.placement.all().all(|it| is_on(it) == was_on), "the rule is not as it was");
     }
 }

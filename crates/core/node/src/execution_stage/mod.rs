@@ -6,7 +6,6 @@ mod fetches;
 mod hosted_partitions;
 mod inputs;
 mod poll;
-pub(crate) mod utilisation;
 
 use std::sync::Arc;
 
@@ -15,18 +14,18 @@ use replication::{Overview, Topology};
 use service::Status;
 
 pub use self::poll::Scope;
-use self::utilisation::Utilisation;
 use crate::clocks::{Clocks, UncheckedSteps};
 use crate::disk::Checkpoint;
 use crate::exchange::Exchange;
 use crate::gateway::{FullQueues, Gateway};
-use crate::offloading::Offloading;
+use crate::offloader::Offloading;
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
-use crate::replica::{Replica, Replicas};
+use crate::replica::{Replica, Replicas, RunSideBySide};
 use crate::reserve::Reserve;
 use crate::status::{self, StateTransfers};
-use crate::{Config, Input, Time, ToExecution, Tuning, fallbacks};
+use crate::utilisation::Utilisation;
+use crate::{Config, Input, Time, ToExecution, Tuning, fallback_tracker};
 
 pub struct ExecutionStage {
     config: Config,
@@ -34,6 +33,7 @@ pub struct ExecutionStage {
     /// While replication has yet to take an input, those that came after it, with their times.
     deferred: Option<Vec<(Time, Input)>>,
     replicas: Replicas,
+    run_side_by_side: RunSideBySide,
     exchange: Exchange,
     clocks: Clocks,
     unchecked_steps: UncheckedSteps,
@@ -46,7 +46,7 @@ pub struct ExecutionStage {
     wanted_fetches: Vec<fetches::WantedFetch>,
     reserve: Reserve,
     offloading: Offloading,
-    fallbacks: fallbacks::Tracker,
+    fallbacks: fallback_tracker::Tracker,
     outbox: Outbox,
     utilisation: Utilisation,
     next_tick: Time,
@@ -65,6 +65,7 @@ impl ExecutionStage {
         incarnation: u64,
         checkpoints: Vec<Checkpoint>,
         first: ToExecution,
+        run_side_by_side: RunSideBySide,
         now: Time,
     ) -> Self {
         let replicator = ReplicatorProxy::new(first, config.tuning.hand_over_bytes());
@@ -81,6 +82,7 @@ impl ExecutionStage {
             replicator,
             deferred: None,
             replicas,
+            run_side_by_side,
             exchange: Exchange::default(),
             clocks: Clocks::new(incarnation),
             unchecked_steps: UncheckedSteps::default(),
@@ -91,7 +93,7 @@ impl ExecutionStage {
             wanted_fetches: Vec::new(),
             reserve: Reserve::default(),
             offloading: Offloading::new(),
-            fallbacks: fallbacks::Tracker::new(config.placement.all().count()),
+            fallbacks: fallback_tracker::Tracker::new(config.placement.all().count()),
             outbox: Outbox::new(config.me, incarnation, config.placement.all().count(), now),
             utilisation: Utilisation::default(),
             next_tick: now,
@@ -121,7 +123,10 @@ impl ExecutionStage {
     /// executed by these or later ones. It is `None` until a replica here has finished an epoch.
     pub fn rules(&self) -> Option<Rules> {
         let ledgers = self.replicas.values().map(Replica::ledger);
-        ledgers.filter(|ledger| ledger.epoch() > Epoch::default()).map(Partition::rules).max()
+        ledgers
+            .filter(|ledger| ledger.epoch() > Epoch::default())
+            .map(|ledger| ledger.rules())
+            .max()
     }
 
     /// The same, or later rules that another node's replica has reported. A machine may hold no replica.
@@ -131,7 +136,8 @@ impl ExecutionStage {
 
     /// Whether the two-person rule is known to be off. It is not until a replica here has finished an epoch.
     pub fn lets_one_operator_act(&self) -> bool {
-        self.rules().is_some() && self.replicas.values().all(|it| !it.ledger().is_two_person())
+        self.rules().is_some()
+            && self.replicas.values().all(|it| !it.ledger().admin().is_two_person())
     }
 
     /// This node's replica of the partition, if it has one.

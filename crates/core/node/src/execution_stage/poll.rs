@@ -122,7 +122,8 @@ impl ExecutionStage {
         self.follow_topology();
         let Self { replicas, replicator, config, outbox, .. } = self;
         outbox.is_apart = replicas.len() < outbox.routes.len();
-        self.unfinished = replica::execute(replicas, replicator, &config.tuning, outbox)?;
+        self.unfinished =
+            replica::execute(replicas, replicator, &config.tuning, self.run_side_by_side, outbox)?;
         self.exchange.deliver(replicas, outbox);
         self.start_fetches();
         Ok(())

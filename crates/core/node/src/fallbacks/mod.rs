@@ -13,14 +13,14 @@
 //!   in it. Nothing was promised of the site then.
 //!
 //! Both facts are about epochs, and stay true. So it does not matter when a node learns them, or
-//! whether its neighbours ever do: one that knows less only keeps more. `evidence` gathers them.
+//! whether its neighbours ever do: one that knows less only keeps more. `fallback_tracker` gathers them.
 //!
 //! Invariant: an epoch that counts as recoverable is never one in which the site was behind. Otherwise
 //! one machine could delete its older copies in favour of an epoch whose copy another has not kept.
 //!
 //! See "Fallbacks" in docs/design/storage.md.
 
-mod evidence;
+pub(crate) mod evidence;
 
 use ledger::Epoch;
 use replication::Applied;
@@ -28,7 +28,6 @@ use replication::disk::{Fallbacks, StoredGroup};
 
 pub use self::evidence::SiteEvidence;
 use self::evidence::Span;
-pub(crate) use self::evidence::Tracker;
 
 /// Identifies one of a replica's fallbacks.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -59,7 +58,7 @@ pub struct Retention {
     /// The latest epoch at which this node's site is known to be recoverable.
     pub recoverable: Option<Epoch>,
     /// The epochs in which it is known to have been behind.
-    behind: Vec<Span>,
+    pub(crate) behind: Vec<Span>,
 }
 
 /// What a disk must do before it replaces a checkpoint.

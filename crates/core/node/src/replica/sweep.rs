@@ -36,6 +36,9 @@ pub struct Chore {
     result: Result<(), Divergence>,
 }
 
+/// Runs all the chores, and returns them in any order. The core has no threads, so its host lends it some.
+pub type RunSideBySide = fn(Vec<Chore>) -> Vec<Chore>;
+
 impl Chore {
     pub fn run(mut self) -> Self {
         let Self { replica, replicator, outbox, work, result } = &mut self;
@@ -50,6 +53,7 @@ pub(crate) fn execute(
     replicas: &mut Replicas,
     replicator: &mut ReplicatorProxy,
     tuning: &Tuning,
+    run_side_by_side: RunSideBySide,
     outbox: &mut Outbox,
 ) -> Result<bool, Halt> {
     for replica in replicas.values_mut() {
@@ -72,7 +76,7 @@ pub(crate) fn execute(
             }
         }
         if is_shared_out {
-            execute_side_by_side(&busy, replicas, &mut work, replicator, tuning, outbox)?;
+            execute_side_by_side(&busy, replicas, &mut work, replicator, run_side_by_side, outbox)?;
         }
         let mut executors: Vec<_> = replicas.values_mut().map(Replica::executor_mut).collect();
         let has_messages = Executor::share_messages(&mut executors);
@@ -94,7 +98,7 @@ fn execute_side_by_side(
     replicas: &mut Replicas,
     work: &mut Work,
     replicator: &mut ReplicatorProxy,
-    tuning: &Tuning,
+    run_side_by_side: RunSideBySide,
     outbox: &mut Outbox,
 ) -> Result<(), Halt> {
     let chore = |&id: &PartitionId| Chore {
@@ -104,7 +108,7 @@ fn execute_side_by_side(
         work: Work::default(),
         result: Ok(()),
     };
-    let mut chores = (tuning.run_side_by_side)(busy.iter().map(chore).collect());
+    let mut chores = run_side_by_side(busy.iter().map(chore).collect());
     chores.sort_unstable_by_key(|it| it.replica.id);
 
     let (before, mut outcome) = (work.weight, Ok(()));

@@ -1,6 +1,6 @@
 //! Converts admin operations and cut-offs to and from protocol buffers.
 
-use ledger::{
+use model::{
     AdminAction, AdminOp, AdminOpId, Change, Cutoff, CutoffNumber, CutoffReport, CutoffTotals,
     MemberId, MemberTotals, Position, Refusal, Turnover,
 };

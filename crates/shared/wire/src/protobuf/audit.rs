@@ -1,6 +1,6 @@
 //! Converts the audit log's entries to and from protocol buffers.
 
-use ledger::{
+use model::{
     Approval, Attribution, AuditAction, AuditEntry, CutoffNumber, MemberId, OpenedRange,
     OpenedSums, OwnAct, PaymentKind, PaymentStep, StepAction, StepOutcome, Timestamp,
 };

@@ -1,6 +1,6 @@
 //! Converts a member's calls about its own accounts to and from protocol buffers.
 
-use ledger::{Decline, Leg, LivePosition, MemberId, Quota, StepKey, Timestamp, Transfer};
+use model::{Decline, Leg, LivePosition, MemberId, Quota, StepKey, Timestamp, Transfer};
 use service::{AccountList, Call, Cursor, DeclineList, MemberCall, MemberReply};
 
 use super::pages::{cursor, page_limit, time_span};

@@ -1,7 +1,7 @@
 //! Lookups, feeds and statements as protocol buffers.
 
 use bytes::{BufMut, Bytes, BytesMut};
-use ledger::{
+use model::{
     AccountId, Balance, CutoffNumber, Decision, Line, MemberId, Movement, Outcome, Period, Rest,
     TimeSpan, Timestamp,
 };

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use bytes::Bytes;
-use ledger::{
+use model::{
     AccountId, BadStep, CutoffNumber, Deadline, FollowUp, HoldEvent, HoldNews, HoldSeconds, Leg,
     Notice, Payment, PaymentStep, PostingCause, PostingDetail, ReasonCode, Reference, ReturnId,
     ReturnLabel, StepAction, StepKey, StepOutcome, Timestamp, Transfer,
@@ -320,7 +320,7 @@ pub(super) fn decode_notice(it: proto::Notice) -> Option<Notice> {
 
 #[cfg(test)]
 mod tests {
-    use ledger::{StepDecision, TransferId};
+    use model::{StepDecision, TransferId};
 
     use super::*;
     use crate::proto::decision::Outcome;

@@ -3,8 +3,8 @@
 
 use std::fmt;
 
-use ledger::StepOutcome::{Declined, Expired, Held, Settled};
-use ledger::{BadStep, FollowUp, StepKey};
+use model::StepOutcome::{Declined, Expired, Held, Settled};
+use model::{BadStep, FollowUp, StepKey};
 use service::PaymentCall;
 
 use super::story::{Step, Story};

@@ -1,7 +1,7 @@
 //! Reduces a payment's steps to what they did to accounts, and the times between which they did it.
 
-use ledger::StepOutcome::{Declined, Expired, Held, Settled, Voided};
-use ledger::{AccountId, DeclineReason, FollowUp, Leg, StepKey, Transfer};
+use model::StepOutcome::{Declined, Expired, Held, Settled, Voided};
+use model::{AccountId, DeclineReason, FollowUp, Leg, StepKey, Transfer};
 
 use super::Breach;
 use super::story::{Step, Story};

@@ -1,7 +1,7 @@
 //! Checks that the parties' feeds show each step of a payment once and whole, with its reference.
 
-use ledger::StepOutcome::{Declined, Expired, Settled};
-use ledger::{HoldNews, Leg, Movement, Notice, StepKey, Timestamp};
+use model::StepOutcome::{Declined, Expired, Settled};
+use model::{HoldNews, Leg, Movement, Notice, StepKey, Timestamp};
 
 use super::sightings::{self, cause};
 use super::story::{Step, Story};

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use foldhash::HashMap;
-use ledger::{AccountId, MemberId, Notice, PaymentStep, Timestamp, TransferId};
+use model::{AccountId, MemberId, Notice, PaymentStep, Timestamp, TransferId};
 use service::{Caller, PaymentCall, Reply};
 use uuid::Uuid;
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use ledger::{Amount, FollowUp, HoldEvent, PostingCause, StepKey, StepOutcome, Timestamp};
+use model::{Amount, FollowUp, HoldEvent, PostingCause, StepKey, StepOutcome, Timestamp};
 use service::{PaymentCall, StepResult};
 
 use super::{IdHistory, SeenNotice};

@@ -1,7 +1,7 @@
 //! Checks that a payment's steps, as they were shown, can have followed from one first step.
 
-use ledger::StepOutcome::{Declined, Expired, Held, Settled, Voided};
-use ledger::{
+use model::StepOutcome::{Declined, Expired, Held, Settled, Voided};
+use model::{
     AccountId, Amount, DeclineReason, FollowUp, Leg, LinkedLegs, PaymentStep, StepAction,
     StepDecision, StepKey, Timestamp,
 };

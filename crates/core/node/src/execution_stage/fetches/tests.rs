@@ -98,7 +98,8 @@ impl Stage {
             begins_with_two_person: None,
             tuning: tuning.clone(),
         };
-        let stage = ExecutionStage::new(config, 1, Vec::new(), first, Time::ZERO);
+        let in_turn = |chores: Vec<_>| chores.into_iter().map(crate::Chore::run).collect();
+        let stage = ExecutionStage::new(config, 1, Vec::new(), first, in_turn, Time::ZERO);
         let mut stage = Self { stage, replicator: replicator(), archive: ArchiveBatch::default() };
         stage.poll();
         stage

@@ -1,0 +1,42 @@
+//! What the admin partition and the others tell each other with their votes.
+
+use model::{
+    AccountId, AdminAction, AdminOpId, Approval, Attribution, AuditAction, CutTag, CutoffTotals,
+    OverdraftLimit, PaymentKind, Refusal, Rules, Transfer, VerifyId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::positions::Positions;
+
+/// What the admin partition tells every partition to do at the end of an epoch.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) enum Directive {
+    Op(AdminOpId, AdminAction),
+    Verify(VerifyId),
+    Cut(CutTag),
+    Upgrade(Rules),
+    /// Before rules 5, any partition sends this one, about its own entry: see `mandate`.
+    ByOperator(PaymentKind, Transfer),
+    /// A new limit that lacks an approval. Only the account's partition knows whether it needs one. It
+    /// has the round of the mandate.
+    LowerLimit(AdminOpId, AccountId, OverdraftLimit, u8),
+    BeginWithTwoPerson,
+}
+
+/// What a partition tells the admin partition in the epoch after that. A change that was made needs
+/// no report.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) enum Report {
+    Refused(AdminOpId, Refusal),
+    CutOff(AdminOpId, Positions),
+    /// Openings come by the million, so they are logged directly in their own partitions, and the
+    /// audit log only hears of them.
+    Opened(Attribution, AuditAction),
+    Totals(AdminOpId, CutoffTotals),
+    /// What came of a command that has a mandate.
+    Act(Box<(Attribution, Option<Approval>, AuditAction)>),
+    /// A [`Directive::LowerLimit`] would have raised the limit, and was left out.
+    NeedsApproval(AdminOpId, u8),
+    /// The change was left out, because its result would contradict [what the operator was told](crate::Told).
+    Undecided(AdminOpId),
+}

@@ -1,0 +1,52 @@
+//! What steps and the calls of `members` add to the three messages of an epoch. Like plain transfers,
+//! they are answered by lists in the order of the requests.
+
+use model::{Leg, LivePosition, MemberId, Payment, PaymentStep, StepOutcome};
+use serde::{Deserialize, Serialize};
+
+use crate::messages::CreditVote;
+use crate::{OwnChange, OwnOpening, StepRequest};
+
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct StepRequests {
+    /// The steps whose home is the receiver.
+    pub keys: Vec<StepRequest>,
+    /// The legs that credit the receiver's accounts.
+    pub legs: Vec<LegRequest>,
+    pub positions: Vec<MemberId>,
+    pub openings: Vec<OwnOpening>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct LegRequest {
+    pub step: PaymentStep,
+    /// The leg's place in the step.
+    pub place: u8,
+}
+
+impl LegRequest {
+    /// It is `None` only in a corrupt message.
+    pub fn leg(&self) -> Option<Leg> {
+        self.step.payment.legs.as_slice().get(usize::from(self.place)).copied()
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct StepVotes {
+    /// Whether each key is new, and its step has a sound basis.
+    pub keys: Vec<bool>,
+    pub legs: Vec<CreditVote>,
+    pub positions: Vec<LivePosition>,
+    pub openings: Vec<OwnChange>,
+}
+
+/// An outcome is `None` if the request stays undecided.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct StepVerdicts {
+    pub keys: Vec<Option<StepOutcome>>,
+    pub legs: Vec<Option<StepOutcome>>,
+    /// The holds that have expired, if the receiver is their home or has an account that they concern.
+    pub expired: Vec<Payment>,
+    /// Whether each account must be opened.
+    pub openings: Vec<bool>,
+}

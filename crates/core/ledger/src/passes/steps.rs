@@ -1,0 +1,457 @@
+//! What each of an epoch's three passes does for the steps of payments. `transfers` calls these,
+//! so steps and plain transfers share one order, and one allotment of the room in an account.
+//!
+//! A payment is a series of *steps* under one ID. Each step is decided once, under the key
+//! (ID, step number), by the same three passes that decide a plain transfer. Placement hashes the ID
+//! alone, so one partition, the *home*, stores every step of a payment.
+//!
+//! | Number | Step | Outcomes |
+//! |---|---|---|
+//! | 0 | pay | settled, declined |
+//! | 0 | hold | held, declined |
+//! | 1 | post | settled, declined |
+//! | 1 | void | voided |
+//! | 1 | expire | expired |
+//! | 2 to 65 | return | settled, declined |
+//!
+//! Like a transfer, a step is logged in the partition of the account that it debits. A plain transfer
+//! counts as step 0, but keeps its own smaller command, messages and records.
+//!
+//! 1. The home votes on a step's key and its basis. Each leg's partition votes on its account.
+//! 2. The debit's partition ends holds first, so that their funds count in this epoch. It then decides
+//!    the other steps among the plain transfers, in log order.
+//! 3. The legs' partitions post the credits or tell the payee, and the home stores the decision.
+//!
+//! Invariant: a step has one outcome for all its legs, which are posted in one epoch (P12).
+
+use std::collections::BTreeSet;
+
+use model::{
+    AccountId, DeclineReason, Notice, Payment, PaymentKind, PaymentStep, Placement, Rules,
+    StepAction, StepDecision, StepOutcome,
+};
+
+use crate::books::account_table::Row;
+use crate::books::booking::{PostingSource, book};
+use crate::books::holds::HoldKey;
+use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
+use crate::messages::{CreditVote, Requests, Verdicts, Votes};
+use crate::passes::transfers::{Claim, Claimant};
+use crate::{
+    Books, CallRef, Command, Divergence, Entry, Event, Intent, RecentStep, StepRequest, Told,
+};
+
+/// A step of this partition's entry, with the votes on it.
+pub(crate) struct Ballot<'a> {
+    request: &'a StepRequest,
+    is_new: bool,
+    /// The first decline among its legs, or else any postponement.
+    legs: LegsVote,
+    /// The outcome of a post or a void, once the holds have been ended.
+    ending: Option<StepOutcome>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LegsVote {
+    Accept,
+    Decline(DeclineReason),
+    Postpone,
+}
+
+impl Ballot<'_> {
+    /// Tells each leg's partition where the step stands among the plain transfers.
+    pub fn note_places(&self, placement: Placement, verdicts: &mut [Verdicts]) {
+        for receiver in self.request.step.payment.credit_partitions(placement) {
+            let Verdicts { credits, booking, .. } = &mut verdicts[receiver.index()];
+            booking.get_or_insert_default().credits_before.push(credits.len());
+        }
+    }
+}
+
+// The first pass.
+impl Books {
+    /// Whether the step may be decided, provided that its key is new.
+    pub(crate) fn admits_step(&self, request: &StepRequest) -> bool {
+        !self.state.payments.is_off()
+            && request.step.is_well_formed()
+            && self.has_sound_basis(request)
+    }
+
+    /// Votes on each leg as if no other step credited its account. Returns the room that they claim.
+    pub(crate) fn vote_on_legs(
+        &self,
+        requests: &[&Requests],
+        votes: &mut [Votes],
+    ) -> Result<Vec<Claim>, Divergence> {
+        let mut claims = Vec::new();
+        for (sender, (requests, votes)) in requests.iter().zip(votes).enumerate() {
+            for (place, request) in requests.steps.iter().flat_map(|it| &it.legs).enumerate() {
+                let PaymentStep { payment: Payment { id, legs, .. }, action } = &request.step;
+                let leg = request.leg().ok_or(Divergence::Message)?;
+                // Legs to one account that fit only one at a time would be postponed for ever.
+                let together = legs.total_to(leg.credit).unwrap_or(leg.amount);
+                let account = if *action == StepAction::Post && leg.credit != legs.first().credit {
+                    self.without_own_block(leg.credit)
+                } else {
+                    self.account(leg.credit)
+                };
+                let is_reserved =
+                    *action == StepAction::Post && self.has_reserved(leg.credit, *id, together);
+                let room = account.ok_or(DeclineReason::UnknownAccount).and_then(|it| {
+                    if is_reserved { it.room_for(together) } else { self.free_room(it, together) }
+                });
+                let vote = room.map_or_else(CreditVote::Decline, |_| self.acceptance(request));
+                votes.steps.get_or_insert_default().legs.push(vote);
+                let takes_room = match action {
+                    StepAction::Hold(..) => self.rules() >= Rules::V5,
+                    StepAction::Void(_) => false,
+                    _ => !is_reserved,
+                };
+                if let Ok(room) = room
+                    && takes_room
+                {
+                    let (account, amount, total) = (leg.credit, leg.amount, legs.total());
+                    let claimant = Claimant::Leg(place);
+                    claims.push(Claim { account, total, sender, claimant, amount, room });
+                }
+            }
+        }
+        Ok(claims)
+    }
+
+    /// The payee's block of any leg's account stops a post, but only the first leg's partition knows
+    /// who the payee is.
+    fn acceptance(&self, request: &LegRequest) -> CreditVote {
+        let PaymentStep { payment: Payment { legs, .. }, action } = &request.step;
+        let needs_owners =
+            *action == StepAction::Post && legs.as_slice().len() > 1 && self.rules() >= Rules::V5;
+        match request.leg().filter(|_| needs_owners).and_then(|leg| self.account(leg.credit)) {
+            Some(it) if request.place == 0 => CreditVote::AcceptForPayee(it.member),
+            Some(it) if it.status.refusal().is_some() => CreditVote::AcceptUnlessPayeeIs(it.member),
+            _ => CreditVote::Accept,
+        }
+    }
+}
+
+// The second pass.
+impl Books {
+    /// Carries out the entry's expiries, and then its posts and voids. Returns all its steps, for
+    /// [`Self::decide_step`].
+    pub(crate) fn end_holds<'a>(
+        &mut self,
+        entry: &'a Entry,
+        votes: &[&Votes],
+        verdicts: &mut [Verdicts],
+    ) -> Result<Vec<Ballot<'a>>, Divergence> {
+        let (mut ballots, mut counted) = (Vec::new(), Vec::new());
+        // If the ledger's time has got ahead of the clocks, a hold still lasts until they reach its end.
+        let due = if self.rules() >= Rules::V5 { entry.time.min(self.time()) } else { self.time() };
+        for command in &entry.commands {
+            if let Some(request) = command.step() {
+                counted.resize(votes.len(), (0, 0));
+                let ballot = self.count(request, votes, &mut counted).ok_or(Divergence::Message)?;
+                if ballot.is_new {
+                    self.mark_if_operators(request.origin, || request.step, verdicts);
+                }
+                ballots.push(ballot);
+            } else if let &Command::Expire(most) = command {
+                for _ in 0..most {
+                    match self.state.payments.holds.earliest() {
+                        Some(key) if key.0 <= due => self.expire(key, verdicts)?,
+                        _ => break,
+                    }
+                }
+            }
+        }
+        for ballot in ballots.iter_mut().filter(|it| it.is_new && it.request.step.ends_a_hold()) {
+            ballot.ending = self.post_or_void(ballot, verdicts)?;
+        }
+        Ok(ballots)
+    }
+
+    /// Gathers the votes on the next step. `counted` says how many of each partition's votes on keys
+    /// and on legs belong to earlier ones.
+    fn count<'a>(
+        &self,
+        request: &'a StepRequest,
+        votes: &[&Votes],
+        counted: &mut [(usize, usize)],
+    ) -> Option<Ballot<'a>> {
+        let (payment, mut legs, mut payee) = (&request.step.payment, LegsVote::Accept, None);
+        let home = self.placement().of_id(payment.id).index();
+        let is_new = *votes[home].steps.as_ref()?.keys.get(counted[home].0)?;
+        let is_new = is_new && !self.mandates.bars(request.origin);
+        counted[home].0 += 1;
+        for voter in payment.credit_partitions(self.placement()).map(|it| it.index()) {
+            let vote = match *votes[voter].steps.as_ref()?.legs.get(counted[voter].1)? {
+                CreditVote::AcceptForPayee(owner) => {
+                    payee = Some(owner);
+                    LegsVote::Accept
+                }
+                CreditVote::AcceptUnlessPayeeIs(owner) if payee == Some(owner) => {
+                    LegsVote::Decline(DeclineReason::AccountBlocked)
+                }
+                CreditVote::Accept | CreditVote::AcceptUnlessPayeeIs(_) => LegsVote::Accept,
+                CreditVote::Decline(reason) => LegsVote::Decline(reason),
+                CreditVote::Postpone => LegsVote::Postpone,
+            };
+            counted[voter].1 += 1;
+            if vote != LegsVote::Accept && !matches!(legs, LegsVote::Decline(_)) {
+                legs = vote;
+            }
+        }
+        Some(Ballot { request, is_new, legs, ending: None })
+    }
+
+    fn is_overdue(&self, (expires, _): HoldKey) -> bool {
+        expires <= self.time()
+    }
+
+    fn expire(&mut self, key: HoldKey, verdicts: &mut [Verdicts]) -> Result<(), Divergence> {
+        let payment = self.release_hold(key)?;
+        self.notify(payment.debit, &self.expiry_of(payment).step, StepOutcome::Expired)?;
+        let home = self.placement().of_id(payment.id);
+        // From rules 5 each leg's account has room to release. Before, only the payee is told.
+        let legs = if self.rules() >= Rules::V5 { usize::MAX } else { 1 };
+        let legs = payment.credit_partitions(self.placement()).take(legs);
+        for receiver in BTreeSet::from_iter(legs.chain([home])) {
+            verdicts[receiver.index()].steps.get_or_insert_default().expired.push(payment);
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the hold is gone, and the gateway then finds out how it ended. A hold that is
+    /// overdue expires now, so that the outcome does not depend on how soon a leader noticed.
+    fn post_or_void(
+        &mut self,
+        &Ballot { request: StepRequest { step, basis, .. }, legs, .. }: &Ballot,
+        verdicts: &mut [Verdicts],
+    ) -> Result<Option<StepOutcome>, Divergence> {
+        let Some(expires) = basis.and_then(|basis| basis.expires) else { return Ok(None) };
+        let (key, amount) = ((expires, step.payment.id), step.payment.legs.first().amount);
+        let held = self.state.payments.holds.get(key)?;
+        // A post tests no funds, so it must not be taken on trust that it moves what was held.
+        if held.is_none_or(|held| held.posted(amount) != Ok(step.payment)) {
+            return Ok(None);
+        }
+        if self.is_overdue(key) {
+            return self.expire(key, verdicts).map(|()| None);
+        }
+        let payer = self.without_own_block(step.payment.debit).ok_or(Divergence::CheckValue)?;
+        let outcome = match payer.status.refusal().map_or(legs, LegsVote::Decline) {
+            _ if step.action != StepAction::Post => StepOutcome::Voided,
+            LegsVote::Accept => StepOutcome::Settled,
+            LegsVote::Decline(reason) => StepOutcome::Declined(reason),
+            LegsVote::Postpone => return Ok(None),
+        };
+        if !self.answers.allow(|| Intent::Payment(*step), Told::of(outcome)) {
+            return Ok(None);
+        }
+        self.release_hold(key)?;
+        self.debit_payer(step, outcome)?;
+        Ok(Some(outcome))
+    }
+
+    /// Decides a step unless that has been done, and passes its outcome on. Returns whether it has one.
+    pub(crate) fn decide_step(
+        &mut self,
+        Ballot { request, is_new, legs, ending }: Ballot,
+        is_in_turn: bool,
+        verdicts: &mut [Verdicts],
+        events: &mut Vec<Event>,
+    ) -> Result<bool, Divergence> {
+        let StepRequest { ref step, origin, .. } = *request;
+        let may_run = is_new && is_in_turn && !step.ends_a_hold();
+        let outcome = if may_run { self.draw_funds(step, legs)? } else { ending };
+        if let Some(StepOutcome::Declined(reason)) = outcome {
+            self.list_decline(step, reason);
+        }
+        let home = self.placement().of_id(step.payment.id);
+        verdicts[home.index()].steps.get_or_insert_default().keys.push(outcome);
+        for receiver in step.payment.credit_partitions(self.placement()) {
+            verdicts[receiver.index()].steps.get_or_insert_default().legs.push(outcome);
+        }
+        events.push(match outcome {
+            Some(outcome) => Event::StepDecided(origin, self.decision(*step, outcome).into()),
+            None => Event::Undecided(origin, step.payment.id, self.epoch().next()),
+        });
+        Ok(outcome.is_some())
+    }
+
+    /// Decides a pay, a hold or a return. Returns `None` if a leg is postponed.
+    fn draw_funds(
+        &mut self,
+        step: &PaymentStep,
+        legs: LegsVote,
+    ) -> Result<Option<StepOutcome>, Divergence> {
+        let allows = |it| self.answers.allow(|| Intent::Payment(*step), it);
+        let decline = |reason| Ok(allows(Told::Declined).then_some(StepOutcome::Declined(reason)));
+        let payer = match (self.able_payer(step), legs) {
+            (Err(reason), _) | (_, LegsVote::Decline(reason)) => return decline(reason),
+            (_, LegsVote::Postpone) => return Ok(None),
+            (_, LegsVote::Accept) if !allows(Told::Succeeded) => return Ok(None),
+            (Ok(row), LegsVote::Accept) => row.member,
+        };
+        let expires = step.expires_if_held_at(self.time());
+        if let Some(expires) = expires {
+            let (holds, key) = (&self.state.payments.holds, (expires, step.payment.id));
+            // Only a false lookup can make the ID of an open hold seem new.
+            if holds.get(key)?.is_some() {
+                return Ok(None);
+            }
+            if !holds.has_slot_for(payer) {
+                return decline(DeclineReason::TooManyHolds);
+            }
+            self.open_hold(key, step.payment, payer);
+        }
+        let outcome = if expires.is_some() { StepOutcome::Held } else { StepOutcome::Settled };
+        self.debit_payer(step, outcome)?;
+        Ok(Some(outcome))
+    }
+
+    /// Only this pass tests the deadline, so a late retry still gets the first outcome.
+    fn able_payer(&self, step: &PaymentStep) -> Result<&Row, DeclineReason> {
+        if step.deadline().is_some_and(|deadline| self.time() >= deadline) {
+            return Err(DeclineReason::DeadlinePassed);
+        }
+        let row = self.accounts.get(step.payment.debit).ok_or(DeclineReason::UnknownAccount)?;
+        row.after_debit(step.payment.legs.total(), self.held(row.id), &self.state.suspended)?;
+        Ok(row)
+    }
+
+    /// Posts the debits if the step has settled, and otherwise writes the payer's notice if it has one.
+    fn debit_payer(&mut self, step: &PaymentStep, outcome: StepOutcome) -> Result<(), Divergence> {
+        let Payment { id, debit, ref legs, .. } = step.payment;
+        if outcome != StepOutcome::Settled {
+            return self.notify(debit, step, outcome);
+        }
+        let mut row = self.accounts.get_mut(debit).ok_or(Divergence::CheckValue)?;
+        for (place, leg) in (0..).zip(legs.as_slice()) {
+            let balance = row.balance.debit(leg.amount, row.limit).ok_or(Divergence::CheckValue)?;
+            let source = PostingSource::Step(id, leg.credit, &step.detail(place));
+            let change = (-leg.amount.signed(), balance);
+            book(&mut row, source, change, &mut self.state, &mut self.records);
+        }
+        Ok(())
+    }
+}
+
+// The third pass.
+impl Books {
+    /// Completes the steps that one partition has decided, and the holds that have expired there.
+    /// The first few legs may be done already.
+    pub(crate) fn finish_steps(
+        &mut self,
+        requests: &Requests,
+        verdicts: &Verdicts,
+        legs_done: usize,
+    ) -> Result<(), Divergence> {
+        for place in legs_done..requests.steps.as_ref().map_or(0, |it| it.legs.len()) {
+            self.finish_leg(requests, verdicts, place)?;
+        }
+        let (no_requests, no_verdicts) = (StepRequests::default(), StepVerdicts::default());
+        let requests = requests.steps.as_deref().unwrap_or(&no_requests);
+        let verdicts = verdicts.steps.as_deref().unwrap_or(&no_verdicts);
+        if (requests.keys.len(), requests.legs.len(), requests.openings.len())
+            != (verdicts.keys.len(), verdicts.legs.len(), verdicts.openings.len())
+        {
+            return Err(Divergence::Message);
+        }
+        for (request, &outcome) in requests.keys.iter().zip(&verdicts.keys) {
+            match outcome {
+                // Its record might not fit in a frame.
+                Some(_) if !request.step.is_well_formed() => return Err(Divergence::Message),
+                Some(it) => self.store_step(self.decision(request.step, it), Some(request.origin)),
+                None => {}
+            }
+        }
+        for &payment in &verdicts.expired {
+            let (expiry, payee) = (self.expiry_of(payment), payment.legs.first().credit);
+            payment.legs.as_slice().iter().for_each(|it| self.release_room(it.credit, payment.id));
+            if self.placement().of_account(payee) == self.id() {
+                self.notify(payee, &expiry.step, expiry.outcome)?;
+            }
+            if self.placement().of_id(payment.id) == self.id() {
+                self.store_step(expiry, None);
+            }
+        }
+        self.finish_openings(&requests.openings, &verdicts.openings)
+    }
+
+    pub(crate) fn finish_leg(
+        &mut self,
+        requests: &Requests,
+        verdicts: &Verdicts,
+        place: usize,
+    ) -> Result<(), Divergence> {
+        let request = requests.steps.as_ref().and_then(|it| it.legs.get(place));
+        let outcome = verdicts.steps.as_ref().and_then(|it| it.legs.get(place));
+        let (request, &outcome) = request.zip(outcome).ok_or(Divergence::Message)?;
+        let Some(outcome) = outcome else { return Ok(()) };
+        let (step, account) = (&request.step, request.leg().ok_or(Divergence::Message)?.credit);
+        if step.ends_a_hold() {
+            self.release_room(account, step.payment.id);
+        } else if outcome == StepOutcome::Held {
+            let sum = step.payment.legs.total_to(account).ok_or(Divergence::Message)?;
+            self.reserve_room(account, step.payment.id, sum);
+        }
+        match outcome {
+            StepOutcome::Settled => self.credit_leg(request).ok_or(Divergence::Message),
+            _ if request.place == 0 => self.notify(account, step, outcome),
+            _ => Ok(()),
+        }
+    }
+
+    fn credit_leg(&mut self, request: &LegRequest) -> Option<()> {
+        let (leg, Payment { id, debit, .. }) = (request.leg()?, request.step.payment);
+        let mut row = self.accounts.get_mut(leg.credit)?;
+        let change = (leg.amount.signed(), row.balance.credit(leg.amount)?);
+        let source = PostingSource::Step(id, debit, &request.step.detail(request.place));
+        book(&mut row, source, change, &mut self.state, &mut self.records);
+        Some(())
+    }
+
+    fn store_step(&mut self, decision: StepDecision, origin: Option<CallRef>) {
+        let (epoch, offset) = (self.epoch().next(), self.records.push_step(&decision));
+        self.state.payments.window.push(RecentStep { decision, origin }, epoch, offset);
+    }
+}
+
+// What the second and the third pass share.
+impl Books {
+    fn decision(&self, step: PaymentStep, outcome: StepOutcome) -> StepDecision {
+        StepDecision { step, outcome, time: self.time() }
+    }
+
+    fn expiry_of(&self, payment: Payment) -> StepDecision {
+        self.decision(PaymentStep { payment, action: StepAction::Expire }, StepOutcome::Expired)
+    }
+
+    /// Writes the outcome's notice, if it has one, to the feed of this account's member.
+    fn notify(
+        &mut self,
+        account: AccountId,
+        step: &PaymentStep,
+        outcome: StepOutcome,
+    ) -> Result<(), Divergence> {
+        let Some(hold) = step.news(outcome, self.time()) else { return Ok(()) };
+        let member = self.accounts.get(account).ok_or(Divergence::Message)?.member;
+        let leg = PaymentKind::of(step.action).zip(Some(step.payment.first_leg()));
+        let by_operator = leg.is_some_and(|it| self.state.operators_legs.contains(&it));
+        let cutoff = self.state.positions.open_cutoff();
+        let notice = Notice { account, hold, cutoff, by_operator };
+        self.state.feeds.write_notice(member, &notice, &mut self.records);
+        Ok(())
+    }
+}
+
+/// Adds a step to the requests for its home and for the partitions of its legs.
+pub(crate) fn route(request: &StepRequest, placement: &Placement, messages: &mut [Requests]) {
+    let step = &request.step;
+    let home = placement.of_id(step.payment.id);
+    messages[home.index()].steps.get_or_insert_default().keys.push(*request);
+    for (place, partition) in (0..).zip(step.payment.credit_partitions(*placement)) {
+        let steps = messages[partition.index()].steps.get_or_insert_default();
+        steps.legs.push(LegRequest { step: *step, place });
+    }
+}

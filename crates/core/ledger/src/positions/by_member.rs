@@ -1,0 +1,79 @@
+//! A map with an entry for each member, for the sums and the feeds that every posting changes.
+
+use std::fmt;
+use std::ops::Deref;
+
+use model::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::Map;
+
+/// More members than this share their hints, and are found more slowly.
+const HINTS: usize = 512;
+
+#[derive(Clone, Default, Deserialize, Eq, Serialize)]
+#[serde(transparent)]
+pub(crate) struct ByMember<T> {
+    map: Map<MemberId, T>,
+    /// Where each member was last found. That saves the hashing and two cache misses.
+    #[serde(skip)]
+    hints: Vec<u16>,
+}
+
+impl<T: Default> ByMember<T> {
+    /// The member's entry, which is added if there is none.
+    #[inline]
+    pub fn of(&mut self, member: MemberId) -> &mut T {
+        let hint = self.hints.get(usize::from(member.get()) % HINTS).map(|&it| usize::from(it));
+        let place =
+            hint.filter(|&it| self.map.get_index(it).is_some_and(|(&key, _)| key == member));
+        let place = place.unwrap_or_else(|| self.find(member));
+        &mut self.map[place]
+    }
+
+    #[cold]
+    fn find(&mut self, member: MemberId) -> usize {
+        let entry = self.map.entry(member);
+        let place = entry.index();
+        entry.or_default();
+        self.hints.resize(HINTS, 0);
+        self.hints[usize::from(member.get()) % HINTS] = place as u16;
+        place
+    }
+}
+
+impl<T> Deref for ByMember<T> {
+    type Target = Map<MemberId, T>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.map
+    }
+}
+
+impl<T: PartialEq> PartialEq for ByMember<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.map == other.map
+    }
+}
+
+impl<T: fmt::Debug> fmt::Debug for ByMember<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.map.fmt(formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn members_that_share_a_hint_keep_their_own_entries_and_the_encoding_of_a_plain_map() {
+        let (mut hinted, mut plain) = (ByMember::<u64>::default(), Map::<_, u64>::default());
+        for round in 0..1_000 {
+            let member = (round % 3 * HINTS as u64 + round % 7 + 1).try_into().unwrap();
+            *hinted.of(member) += round;
+            *plain.entry(member).or_default() += round;
+        }
+        assert_eq!(postcard::to_stdvec(&hinted), postcard::to_stdvec(&plain));
+    }
+}

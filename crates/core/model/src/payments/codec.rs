@@ -1,0 +1,135 @@
+//! Fast forms of the derived encodings of payments. They write the same bytes, as the ledger's tests check.
+
+use crate::encoding::{Checksum, Decoder, Sink, encode, with_frame};
+use crate::{
+    HoldEvent, HoldNews, Leg, LinkedLegs, Notice, Payment, PaymentStep, PostingCause,
+    PostingDetail, Reference, StepAction, StepDecision, StepOutcome, TransferId,
+};
+
+impl Payment {
+    #[inline(always)]
+    pub fn write(&self, sink: &mut impl Sink) {
+        sink.fixed(self.id.0 as u64);
+        sink.fixed((self.id.0 >> 64) as u64);
+        sink.number(self.debit.get());
+        sink.byte(self.legs.as_slice().len() as u8);
+        for leg in self.legs.as_slice() {
+            sink.number(leg.credit.get());
+            sink.number(leg.amount.get());
+        }
+        self.reference.write(sink);
+    }
+
+    #[inline(always)]
+    fn read(decoder: &mut Decoder) -> Option<Self> {
+        let id = TransferId(u128::from_le_bytes(decoder.bytes(16)?.try_into().ok()?));
+        let debit = decoder.wide_number()?.try_into().ok()?;
+        let mut more = 0..decoder.wide_number()?;
+        let mut leg = || {
+            let credit = decoder.wide_number()?.try_into().ok()?;
+            Some(Leg { credit, amount: decoder.wide_number()?.try_into().ok()? })
+        };
+        let legs = LinkedLegs::gather(|| more.next().map(|_| leg().ok_or(())).transpose(), || ());
+        let len = decoder.wide_number()?.try_into().ok()?;
+        Some(Self { id, debit, legs: legs.ok()?, reference: Reference::of(decoder.bytes(len)?)? })
+    }
+}
+
+impl Reference {
+    #[inline(always)]
+    fn write(&self, sink: &mut impl Sink) {
+        let text = self.as_bytes();
+        sink.byte(text.len() as u8);
+        sink.bytes(text);
+    }
+}
+
+impl PaymentStep {
+    /// The CRC of its encoding.
+    pub fn crc(&self) -> u32 {
+        with_frame(|frame| self.write(frame), crc32fast::hash)
+    }
+
+    #[inline(always)]
+    pub fn write(&self, sink: &mut impl Sink) {
+        self.payment.write(sink);
+        match &self.action {
+            StepAction::Hold(deadline, seconds) => {
+                sink.byte(1);
+                sink.number(deadline.get().unwrap_or_default().0);
+                sink.number(seconds.get().into());
+            }
+            StepAction::Post => sink.byte(2),
+            other => encode(other, sink),
+        }
+    }
+
+    #[inline(always)]
+    pub fn read(decoder: &mut Decoder) -> Option<Self> {
+        let payment = Payment::read(decoder)?;
+        let action = if decoder.skip(1) {
+            let deadline = decoder.wide_number()?.try_into().ok()?;
+            let seconds = u32::try_from(decoder.wide_number()?).ok()?;
+            StepAction::Hold(deadline, seconds.try_into().ok()?)
+        } else if decoder.skip(2) {
+            StepAction::Post
+        } else {
+            decoder.take().ok()?
+        };
+        Some(Self { payment, action })
+    }
+}
+
+impl StepDecision {
+    #[inline(always)]
+    pub fn write(&self, sink: &mut impl Sink) {
+        let Self { step, outcome, time } = self;
+        step.write(sink);
+        match outcome {
+            StepOutcome::Settled => sink.byte(0),
+            StepOutcome::Held => sink.byte(2),
+            other => encode(other, sink),
+        }
+        sink.number(time.0);
+    }
+}
+
+impl PostingDetail {
+    #[inline(always)]
+    pub fn write(&self, sink: &mut impl Sink) {
+        match &self.cause {
+            &PostingCause::Post { leg } => [1, leg].into_iter().for_each(|it| sink.byte(it)),
+            other => encode(other, sink),
+        }
+        self.reference.write(sink);
+    }
+}
+
+impl Notice {
+    pub fn checksum(&self) -> u64 {
+        let mut checksum = Checksum::default();
+        self.write(&mut checksum);
+        checksum.0
+    }
+
+    #[inline(always)]
+    pub fn write(&self, sink: &mut impl Sink) {
+        let Self { account, hold, cutoff, by_operator: _ } = self;
+        let HoldNews { transfer, debit, first, total, reference, event, time } = hold;
+        sink.number(account.get());
+        sink.id(transfer.0);
+        for number in [debit.get(), first.credit.get(), first.amount.get(), total.get()] {
+            sink.number(number);
+        }
+        reference.write(sink);
+        match event {
+            HoldEvent::Held { expires } => {
+                sink.byte(0);
+                sink.number(expires.0);
+            }
+            other => encode(other, sink),
+        }
+        sink.number(time.0);
+        sink.number(cutoff.0);
+    }
+}

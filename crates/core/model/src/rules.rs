@@ -1,0 +1,75 @@
+//! The version of the rules by which a ledger executes its logs, and the switch to a later one.
+//!
+//! A release keeps every earlier version of the rules, because it replays entries whose receipts an
+//! earlier release logged. Code that changes what an entry does therefore asks for the version first:
+//! `if self.rules() >= Rules::V2`. `passes::split` must not ask, since it runs an epoch ahead.
+//!
+//! The admin partition logs the switch, and sends it with its votes. Every partition switches at the
+//! end of that epoch, when no transfer is half done. The receipts hold the votes, so a replay switches
+//! there too.
+//!
+//! Invariant: an empty partition has the first rules, and only the log raises them. A new ledger gets
+//! the newest from its first entry. If a node's release or settings chose them, a node with an empty
+//! disk would replay an old log by new rules.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A version of the ledger's rules that this release knows.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(try_from = "u8")]
+pub struct Rules(u8);
+
+/// To add a version, add its constant, make it the newest, and describe it in docs/upgrading.md.
+impl Rules {
+    pub const V1: Self = Self(1);
+    pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
+    pub const V6: Self = Self(6);
+    pub const V7: Self = Self(7);
+    pub const V8: Self = Self(8);
+    pub const NEWEST: Self = Self::V8;
+
+    /// The rules that bring holds, references, deadlines, linked legs and returns, and the calls with
+    /// which a member and the house run their day.
+    pub const PAYMENTS: Self = Self::V3;
+
+    /// The rules that let old records leave the nodes' disks.
+    pub const OBJECT_STORAGE: Self = Self::V4;
+
+    /// The rules that record every act of an operator, keep the audit log in the archive, and bring the
+    /// two-person rule.
+    pub const OVERSIGHT: Self = Self::V4;
+
+    pub const fn get(self) -> u8 {
+        self.0
+    }
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+#[error("this release knows rules 1 to {newest}, and not rules {0}", newest = Rules::NEWEST)]
+pub struct UnknownRules(pub u8);
+
+impl TryFrom<u8> for Rules {
+    type Error = UnknownRules;
+
+    fn try_from(number: u8) -> Result<Self, UnknownRules> {
+        let is_known = (Self::V1..=Self::NEWEST).contains(&Self(number));
+        is_known.then_some(Self(number)).ok_or(UnknownRules(number))
+    }
+}
+
+impl fmt::Display for Rules {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

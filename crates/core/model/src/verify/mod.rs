@@ -1,0 +1,4 @@
+//! What a verification finds on one replica. The ledger's `verify` computes it.
+
+pub mod evidence;
+pub(crate) mod sketch;

@@ -1,0 +1,290 @@
+//! Collects the messages and effects that a node's parts produce, and finds the node to which each
+//! message must go.
+//!
+//! A message to this same node is queued and then handled like any other, so no part needs to know
+//! whether a replica is local.
+
+mod barriers;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::mem;
+
+use ledger::{CallRef, Command, Epoch, PartitionId, Timestamp};
+use replication::{NodeId, Route};
+
+pub(crate) use self::barriers::Barriers;
+use crate::clocks::Doubt;
+use crate::disk::{Job, Lookup, WaitingScan};
+use crate::message::{Message, Query, QueryMessage, Request, Response, first_origin, gateway_of};
+use crate::{CheckValue, Effect, Time};
+
+/// A batch with this much work takes no further call's commands. A leader logs each batch whole, so one
+/// large batch would make an entry, and a receipt, that holds up every link.
+const FULL_BATCH_WEIGHT: usize = 1024;
+
+/// Which replica of a partition is asked, by its place among those that are fit to answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Source(usize);
+
+impl Source {
+    const NEAREST: Self = Self(0);
+
+    /// The source for a scan whose call has been started this many times. The replicas take turns,
+    /// because one whose disk cannot read says nothing, and may execute as fast as any other.
+    pub fn of_scan(starts: u32) -> Self {
+        Self(starts.saturating_sub(1) as usize)
+    }
+}
+
+/// A command that has yet to join its partition's batch.
+pub(crate) struct Staged {
+    pub partition: PartitionId,
+    pub command: Command,
+    check: CheckValue,
+}
+
+#[derive(Clone, Default)]
+struct Batch {
+    commands: Vec<Command>,
+    check: CheckValue,
+    weight: usize,
+}
+
+pub(crate) struct Outbox {
+    pub me: NodeId,
+    pub now: Time,
+    /// This node's wall clock, as of the latest poll.
+    pub wall_clock: Timestamp,
+    /// For each partition, its leader or the reason why there is none.
+    pub routes: Vec<Route>,
+    /// For each partition, the replica that answers this node's gateway: see `exchange`.
+    pub nearest: Vec<Option<NodeId>>,
+    /// For each partition, the other replicas that are fit to answer, the nearest first.
+    pub further: Vec<Vec<NodeId>>,
+    /// Whether some partitions are on other machines, so that each epoch waits for hops between those.
+    pub is_apart: bool,
+    /// Whether the gateway must log nothing that would be kept for ever: see `reserve`.
+    pub is_out_of_space: bool,
+    /// The gateway refuses the steps that this concerns, since their leaders would probably drop them.
+    pub doubt: Option<Doubt>,
+    /// The messages that this node has sent to itself.
+    pub local: VecDeque<Message>,
+    /// For each peer, the requests and responses that go to it as one message in this poll.
+    queries: Vec<(NodeId, Vec<QueryMessage>)>,
+    /// For each partition, the commands that go to its leader in this poll.
+    batches: Vec<Vec<Batch>>,
+    /// The commands since the last [`Self::batch_staged`]. The gateway may take a task's out again.
+    pub staged: Vec<Staged>,
+    pub barriers: Barriers,
+    /// The ID lookups and the archive scans that go to the disk as two batches, at the end of the
+    /// poll.
+    pub lookups: Vec<Lookup>,
+    pub scans: Vec<WaitingScan>,
+    pub effects: Vec<Effect>,
+}
+
+impl Outbox {
+    pub fn new(me: NodeId, incarnation: u64, partitions: usize, now: Time) -> Self {
+        Self {
+            me,
+            now,
+            wall_clock: Timestamp::default(),
+            routes: vec![Route::Pending; partitions],
+            nearest: vec![None; partitions],
+            further: vec![Vec::new(); partitions],
+            is_apart: false,
+            is_out_of_space: false,
+            doubt: None,
+            local: VecDeque::new(),
+            queries: Vec::new(),
+            batches: vec![Default::default(); partitions],
+            staged: Vec::new(),
+            barriers: Barriers::new(first_origin(me, incarnation)),
+            lookups: Vec::new(),
+            scans: Vec::new(),
+            effects: Vec::new(),
+        }
+    }
+
+    /// An empty outbox, for a replica that executes on another thread. It knows no routes, so it takes
+    /// only responses, scans and effects.
+    pub fn branch(&self) -> Self {
+        Self::new(self.me, 0, 0, self.now)
+    }
+
+    pub fn join(&mut self, mut branch: Self) {
+        branch.send_queries();
+        self.local.append(&mut branch.local);
+        self.scans.append(&mut branch.scans);
+        self.effects.append(&mut branch.effects);
+    }
+
+    pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
+        match self.routes[partition.index()] {
+            Route::Leader { node, .. } => Some(node),
+            _ => None,
+        }
+    }
+
+    /// Adds a command to this poll's batch for the partition's log.
+    pub fn log(&mut self, partition: PartitionId, command: Command) {
+        let check = CheckValue::of_commands(std::slice::from_ref(&command));
+        self.log_checked(partition, command, check);
+    }
+
+    /// The same for a transfer, with the check value that has followed it since it arrived.
+    pub fn log_checked(&mut self, partition: PartitionId, command: Command, check: CheckValue) {
+        self.staged.push(Staged { partition, command, check });
+    }
+
+    /// Moves the staged commands into the batches. Those for one partition stay together, because a chain
+    /// and its mandate must be logged in one entry.
+    pub fn batch_staged(&mut self) {
+        for Staged { partition, .. } in &self.staged {
+            let batches = &mut self.batches[partition.index()];
+            if batches.last().is_none_or(|it| it.weight >= FULL_BATCH_WEIGHT) {
+                batches.push(Batch::default());
+            }
+        }
+        for Staged { partition, command, check } in self.staged.drain(..) {
+            let batch = self.batches[partition.index()].last_mut().expect("it was just made");
+            batch.weight += command.weight();
+            batch.check += check;
+            batch.commands.push(command);
+        }
+    }
+
+    /// Runs a step of a task, and logs `companion` in each partition in which the step has logged.
+    pub fn accompany<T>(&mut self, companion: Command, step: impl FnOnce(&mut Self) -> T) -> T {
+        let before = self.staged.len();
+        let result = step(self);
+        let partitions: BTreeSet<_> = self.staged[before..].iter().map(|it| it.partition).collect();
+        partitions.into_iter().for_each(|it| self.log(it, companion.clone()));
+        result
+    }
+
+    /// Tells the gateways that these commands will not be logged. They repeat the other kinds anyway.
+    pub fn dropped(&mut self, commands: &[Command]) {
+        let origin = |it: &Command| Some(it.payment()?.origin());
+        let mut origins: Vec<_> = commands.iter().filter_map(origin).collect();
+        origins.dedup();
+        origins.into_iter().for_each(|origin| self.respond(origin, Response::Dropped));
+    }
+
+    /// Sends each batch to its leader, with any barrier that is due. A batch is dropped if its
+    /// partition has no leader, and the gateway retries when the route changes.
+    pub fn send_batches(&mut self) {
+        if let Some((barrier, partitions)) = self.barriers.take_due() {
+            partitions.into_iter().for_each(|it| self.log(it, Command::Barrier(barrier)));
+        }
+        self.batch_staged();
+        for partition in (0..self.batches.len() as u16).map(PartitionId) {
+            for Batch { commands, check, .. } in mem::take(&mut self.batches[partition.index()]) {
+                if let Some(leader) = self.leader(partition) {
+                    self.send(leader, Message::Commands(partition, commands, check));
+                }
+            }
+        }
+    }
+
+    /// Asks the nearest replica at once, so the answer may be stale.
+    pub fn ask(&mut self, partition: PartitionId, origin: CallRef, query: Query) {
+        self.send_request(partition, Request { origin, after: None, query });
+    }
+
+    /// Asks the nearest replica after a barrier, so the answer is linearizable.
+    pub fn read(&mut self, partition: PartitionId, origin: CallRef, query: Query) {
+        self.read_from(Source::NEAREST, partition, origin, query);
+    }
+
+    pub fn read_from(
+        &mut self,
+        source: Source,
+        partition: PartitionId,
+        origin: CallRef,
+        query: Query,
+    ) {
+        self.barriers.push(source, partition, origin, query, self.now);
+    }
+
+    pub fn barrier_committed(&mut self, barrier: CallRef, epoch: Epoch) {
+        while let Some((source, partition, request)) = self.barriers.release(barrier, epoch) {
+            self.send_request_to(source, partition, request);
+        }
+    }
+
+    pub fn send_request(&mut self, partition: PartitionId, request: Request) {
+        self.send_request_to(Source::NEAREST, partition, request);
+    }
+
+    pub fn send_request_to(&mut self, source: Source, partition: PartitionId, request: Request) {
+        let further = &self.further[partition.index()];
+        let other = (source.0 % (1 + further.len())).checked_sub(1).map(|it| further[it]);
+        if let Some(replica) = other.or(self.nearest[partition.index()]).or(self.leader(partition))
+        {
+            self.send_query(replica, QueryMessage::request(partition, request));
+        }
+    }
+
+    /// Passes on a request that this node's replica cannot answer.
+    pub fn forward(&mut self, to: NodeId, partition: PartitionId, request: Request) {
+        self.send(to, QueryMessage::request(partition, request).into());
+    }
+
+    /// Sends the response to the gateway that `origin` names.
+    pub fn respond(&mut self, origin: CallRef, response: Response) {
+        self.send_query(gateway_of(origin), QueryMessage::response(origin, response));
+    }
+
+    #[inline]
+    fn send_query(&mut self, to: NodeId, message: QueryMessage) {
+        if to == self.me {
+            self.local.push_back(message.into());
+        } else if let Some((_, messages)) = self.queries.iter_mut().find(|it| it.0 == to) {
+            messages.push(message);
+        } else {
+            self.queries.push((to, vec![message]));
+        }
+    }
+
+    pub fn send_queries(&mut self) {
+        let send = |(to, messages)| Effect::Send(to, Message::Queries(messages));
+        self.effects.extend(self.queries.drain(..).map(send));
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.me {
+            self.local.push_back(message);
+        } else {
+            self.effects.push(Effect::Send(to, message));
+        }
+    }
+
+    pub fn disk(&mut self, job: Job) {
+        self.effects.push(Effect::Disk(job));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Starts a process, and has it send the barrier of its first read.
+    fn first_barrier(incarnation: u64) -> (Outbox, CallRef) {
+        let mut outbox = Outbox::new(NodeId(1), incarnation, 1, Time::ZERO);
+        outbox.nearest[0] = Some(outbox.me);
+        outbox.read(PartitionId(0), CallRef(0), Query::Account(1.try_into().unwrap()));
+        let (barrier, _) = outbox.barriers.take_due().unwrap();
+        (outbox, barrier)
+    }
+
+    #[test]
+    fn p4_a_barrier_from_before_a_restart_releases_no_read() {
+        let ((_, old), (mut outbox, new)) =
+            (first_barrier(0x1111_2222), first_barrier(0x3333_4444));
+        outbox.barrier_committed(old, Epoch(5));
+        assert!(outbox.local.is_empty());
+        outbox.barrier_committed(new, Epoch(9));
+        assert_eq!(outbox.local.len(), 1);
+    }
+}
