@@ -2,7 +2,7 @@
 //!
 //! A release keeps every earlier version of the rules, because it replays entries whose receipts an
 //! earlier release logged. Code that changes what an entry does therefore asks for the version first:
-//! `if self.rules() >= Rules::V2`. `passes::split` must not ask, since it runs an epoch ahead.
+//! `if self.rules() >= Rules::V2`. The ledger's `split` must not ask, since it runs an epoch ahead.
 //!
 //! The admin partition logs the switch, and sends it with its votes. Every partition switches at the
 //! end of that epoch, when no transfer is half done. The receipts hold the votes, so a replay switches
@@ -31,7 +31,8 @@ impl Rules {
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
     pub const V8: Self = Self(8);
-    pub const NEWEST: Self = Self::V8;
+    pub const V9: Self = Self(9);
+    pub const NEWEST: Self = Self::V9;
 
     /// The rules that bring holds, references, deadlines, linked legs and returns, and the calls with
     /// which a member and the house run their day.
