@@ -27,7 +27,7 @@
 //! | `request` | What a gateway asks for |
 //! | `positions` | The members' running sums |
 //! | `watermark` | How much of the archive is in object storage |
-//! | `divergence`, `epoch` | The proof of a wrong result, and the numbering of epochs |
+//! | `divergence`, `epoch` | The proof of a wrong result, and the numbering of an epoch's messages |
 
 mod admin;
 mod answers;
@@ -57,7 +57,7 @@ pub use books::Books;
 pub use books::directory::{AccountsCursor, AccountsPage};
 pub use command::{Command, Entry, Event, Mandate, PaymentRequest};
 pub use divergence::Divergence;
-pub use epoch::{Epoch, Step};
+pub use epoch::Step;
 pub use executor::{Advance, Executor};
 pub use intent::{Intent, IntentKey};
 pub use messages::PassMessage;

@@ -6,6 +6,7 @@
 mod account;
 mod admin;
 pub mod encoding;
+mod epoch;
 mod members;
 mod money;
 mod payments;
@@ -36,6 +37,7 @@ pub use admin::proposal::{
 };
 pub use admin::totals::{CutoffTotals, MemberTotals, Turnover};
 pub use encoding::{UnknownFormat, append_encoded, check_value_of, decode_exact};
+pub use epoch::Epoch;
 pub use members::{LivePosition, Quota};
 pub use money::{Amount, Balance, OverdraftLimit};
 pub use payments::decline::Decline;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use ledger::{ArchiveDigest, ArchiveOffset, Epoch, ExecutionDigest, OperatorName, Timestamp};
+use model::{ArchiveDigest, ArchiveOffset, Epoch, ExecutionDigest, OperatorName, Timestamp};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;

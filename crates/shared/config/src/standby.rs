@@ -4,7 +4,7 @@
 //! has it too, and the standby repeats it with each report. So the ledger still knows after all of its
 //! data disks have gone back to a time before the standby.
 
-use ledger::Note;
+use model::Note;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
