@@ -61,7 +61,7 @@ pub use epoch::Step;
 pub use executor::{Advance, Executor};
 pub use intent::{Intent, IntentKey};
 pub use messages::PassMessage;
-pub use messages::receipt::{ExecutionDigest, Receipt};
+pub use messages::receipt::Receipt;
 pub use model::*;
 pub use partition::Partition;
 pub use partition::images::VerifyImage;

@@ -1,4 +1,4 @@
-//! The numbering of epochs.
+//! The numbering of epochs, and the digest that follows each.
 
 use std::fmt;
 
@@ -31,3 +31,8 @@ impl fmt::Display for Epoch {
         self.0.fmt(formatter)
     }
 }
+
+/// A running checksum of everything that a partition has archived, sent and received. Two replicas
+/// that have the same one after an epoch have executed all epochs up to it alike.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ExecutionDigest(#[serde(with = "postcard::fixint::le")] pub u64);

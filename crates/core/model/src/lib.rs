@@ -37,7 +37,7 @@ pub use admin::proposal::{
 };
 pub use admin::totals::{CutoffTotals, MemberTotals, Turnover};
 pub use encoding::{UnknownFormat, append_encoded, check_value_of, decode_exact};
-pub use epoch::Epoch;
+pub use epoch::{Epoch, ExecutionDigest};
 pub use members::{LivePosition, Quota};
 pub use money::{Amount, Balance, OverdraftLimit};
 pub use payments::decline::Decline;

@@ -21,7 +21,7 @@
 use std::collections::VecDeque;
 
 use model::encoding::Checksum;
-use model::{PartitionId, Placement, Timestamp};
+use model::{ExecutionDigest, PartitionId, Placement, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::consumed::Consumed;
@@ -76,11 +76,6 @@ impl Seal {
         Self(words.into_iter().fold(Checksum::default().with(epoch.0), Checksum::with).0)
     }
 }
-
-/// A running checksum of everything that a partition has archived, sent and received. Two replicas
-/// that have the same one after an epoch have executed all epochs up to it alike.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct ExecutionDigest(#[serde(with = "postcard::fixint::le")] pub(crate) u64);
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct EpochChecksums {
