@@ -8,7 +8,7 @@
 //! Which accounts a member may touch depends on the ledger, so the gateway decides that, with
 //! [`Caller::acts_for`].
 
-use ledger::{AdminAction, Change, ProposalStep};
+use model::{AdminAction, Change, ProposalStep};
 
 use crate::{Call, Caller, MemberCall, PaymentCall, ProposalCall};
 
