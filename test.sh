@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Runs every test, or the parts that are named:  ./test.sh [PART...]
+# `./test.sh quick` runs a sample of the Rust tests, for use between edits.
 #
 # It needs the programs that the README names. If one is missing, it says which and runs nothing.
 # It downloads all other tools from the usual package registries into target/tools, so it needs no
@@ -20,6 +21,7 @@ PARTS=(java "${RUST_PARTS[@]}" promises audit python faultdisk ${RELEASE:+releas
 PARTS_AT_ONCE=${PARTS_AT_ONCE:-$(($(nproc) < 5 ? 1 : $(nproc) / 5))}
 TOOLS=$PWD/target/tools
 LOGS=$PWD/target/test-logs
+BUILT=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}/debug")
 
 # The Python tools are pinned in requirements.txt, beside the end-to-end tests.
 PROMETHEUS_VERSION=v0.313.2 # the Go module of Prometheus 3.13.2
@@ -50,6 +52,23 @@ test_rust() {
   [ "$1" != crates ] || "${cargo_test[@]}" --doc || status=$?
   "${cargo_test[@]}" --tests --quiet \
     --config "target.'cfg(all())'.runner = ['testing/rust-part.sh', '$1']" -- --format pretty
+  return $status
+}
+
+needs_quick() {
+  needs_rust
+}
+
+prepare_quick() { :; }
+
+# The core's tests, each script once, some random runs, and one lab that loses a site under load.
+test_quick() {
+  local status=0
+  PARTS_AT_ONCE=1 test_rust core || status=$?
+  "$BUILT/meridian-sim" --script each --seeds 1 | tail --lines 1 || status=$?
+  "$BUILT/meridian-sim" --seeds 200 | tail --lines 1 || status=$?
+  cargo test --workspace --locked --quiet --test processes -- \
+    --exact drills::one_site_serves_alone_when_the_other_is_lost || status=$?
   return $status
 }
 
@@ -308,10 +327,11 @@ fi
 
 usage() {
   echo "usage: [PARTS_AT_ONCE=N] ./test.sh [PART...]; the parts: ${PARTS[*]}" >&2
-  echo "rust stands for: ${RUST_PARTS[*]}" >&2
+  echo "rust stands for: ${RUST_PARTS[*]}; quick is a sample of those" >&2
   exit 2
 }
 
+[ "$*" != quick ] || PARTS=(quick) PARTS_AT_ONCE=1
 [[ $PARTS_AT_ONCE =~ ^[1-9][0-9]*$ ]] || usage
 for word; do
   [[ $word != *" "* && " rust ${PARTS[*]} " == *" $word "* ]] || usage
@@ -339,7 +359,7 @@ if $builds; then
   cargo test --workspace --locked --no-run &
   build=$!
   trap 'kill "$build" 2>/dev/null' EXIT
-  MERIDIAN=${MERIDIAN:-$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}/debug/meridian")}
+  MERIDIAN=${MERIDIAN:-$BUILT/meridian}
 fi
 for part in "${chosen[@]}"; do
   echo "==== $part FAILED to finish" >"$LOGS/$part.result"

@@ -46,7 +46,8 @@ struct Args {
     /// Also trace calls and the nodes' logs; give it twice to trace every message and disk job
     #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
     verbose: u8,
-    /// Follow a script instead of injecting random faults; `all` runs every script with each seed
+    /// Follow a script instead of injecting random faults; `all` runs every script with each seed and
+    /// each placement of the leaders, and `each` with only one placement
     #[arg(long, value_name = "NAME")]
     script: Option<String>,
     // This shows the names that --script takes, and has no gain to measure. It is off because
@@ -156,6 +157,9 @@ fn run(args: &Args) -> Report {
             .flat_map(Script::plans)
             .filter(|plan| plan.production_roles || !args.production_roles)
             .collect(),
+        Some("each") if args.seed.is_none() => {
+            Script::all().filter_map(|script| script.plans().last()).collect()
+        }
         Some(name) => match Script::named(name) {
             None => {
                 let message =
@@ -193,7 +197,7 @@ fn soak(plans: &[Plan], args: &Args) -> Report {
     let total = args.seeds.saturating_mul(plans.len() as u64);
     let (mut summary, began) = (Summary::default(), Instant::now());
     let mut told = began;
-    let mut progress = |&Summary { runs, failed, .. }: &Summary, failure: Option<&FailedRun>| {
+    let progress = |&Summary { runs, failed, .. }: &Summary, failure: Option<&FailedRun>| {
         if let Some(failure) = failure.filter(|_| failed <= FAILURES_PRINTED_AT_ONCE) {
             eprintln!("{failure}");
         }
@@ -203,9 +207,7 @@ fn soak(plans: &[Plan], args: &Args) -> Report {
             eprintln!("{runs} of {total} runs, {failed} failed, about {left:.0} s to go");
         }
     };
-    for plan in plans {
-        summary.soak(plan, seeds.clone(), args.threads.unwrap_or_else(cores), &mut progress);
-    }
+    summary.soak_each(plans, seeds, args.threads.unwrap_or_else(cores), progress);
     let text =
         format!("Coverage (how often the runs reached each event):\n{}\n{summary}", summary.seen);
     Report::new(&summary, text, summary.failed == 0)

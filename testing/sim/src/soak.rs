@@ -45,19 +45,32 @@ impl Summary {
         plan: &Plan,
         seeds: Range<u64>,
         threads: NonZeroUsize,
+        progress: impl FnMut(&Self, Option<&FailedRun>),
+    ) {
+        self.soak_each(std::slice::from_ref(plan), seeds, threads, progress);
+    }
+
+    /// The same for several plans, which share the threads.
+    pub fn soak_each(
+        &mut self,
+        plans: &[Plan],
+        seeds: Range<u64>,
+        threads: NonZeroUsize,
         mut progress: impl FnMut(&Self, Option<&FailedRun>),
     ) {
-        let seeds = Mutex::new(seeds);
-        let next_seed = || seeds.lock().expect("nothing panics while it holds this").next();
+        let runs = plans.iter().flat_map(|plan| seeds.clone().map(move |seed| (plan, seed)));
+        let runs = Mutex::new(runs);
+        let next_run = || runs.lock().expect("nothing panics while it holds this").next();
         let (sender, outcomes) = mpsc::sync_channel(threads.get());
         thread::scope(|scope| {
             for sender in vec![sender; threads.get()] {
                 scope.spawn(move || {
-                    std::iter::from_fn(next_seed)
-                        .try_for_each(|seed| sender.send((seed, plan.run(seed, Detail::Nothing))))
+                    std::iter::from_fn(next_run).try_for_each(|(plan, seed)| {
+                        sender.send((plan, seed, plan.run(seed, Detail::Nothing)))
+                    })
                 });
             }
-            for (seed, Outcome { failure, simulated, coverage, .. }) in outcomes {
+            for (plan, seed, Outcome { failure, simulated, coverage, .. }) in outcomes {
                 self.runs += 1;
                 self.failed += u64::from(failure.is_some());
                 self.simulated_seconds += simulated.as_secs_f64();
