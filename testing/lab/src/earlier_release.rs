@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 
 use crate::control::own_cluster_file;
-use crate::ports::Ports;
 use crate::{Lab, Plan, Target};
 
 impl Lab {
@@ -52,7 +51,7 @@ impl Lab {
     pub fn move_to_free_ports(&self) -> Result<()> {
         self.change(|state| {
             let mut cluster = self.cluster()?;
-            state.ports = Ports::find_free()?;
+            state.ports = state.ports.find_another()?;
             for node in &mut cluster.nodes {
                 let machine = node.name.parse()?;
                 node.api = state.api(machine).to_string();

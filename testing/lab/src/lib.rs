@@ -44,6 +44,7 @@ pub use footprint::Footprint;
 pub use gray::{LinkFault, Rhythm};
 pub use host::{HostSample, sample_host};
 pub use machine::{BadTarget, Link, Machine, Roster, Target};
+pub use ports::NETWORK_VARIABLE;
 pub use relay::run_relay;
 pub use setup::Plan;
 pub use state::Delays;

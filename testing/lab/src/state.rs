@@ -97,12 +97,9 @@ impl State {
     /// address.
     fn moved(&self, machine: Machine, first: SocketAddr) -> SocketAddr {
         let IpAddr::V4(host) = first.ip() else { return first };
-        let [net, _, address_group, host] = host.octets();
-        (
-            [net, self.replacements.get(&machine).copied().unwrap_or(0), address_group, host],
-            first.port(),
-        )
-            .into()
+        let [loopback, network, address_group, host] = host.octets();
+        let network = network.wrapping_add(self.replacements.get(&machine).copied().unwrap_or(0));
+        ([loopback, network, address_group, host], first.port()).into()
     }
 
     pub fn exists(directory: &Path) -> bool {

@@ -19,7 +19,7 @@ fn confine_to(cores: usize) {
 }
 
 fn run(words: &str) -> Value {
-    TestDir::new().spawn(&format!("{words} --keep .")).keeps_the_promises()
+    TestDir::on_any_cores().spawn(&format!("{words} --keep .")).keeps_the_promises()
 }
 
 mod known_issues {
@@ -60,7 +60,7 @@ mod known_issues {
     #[should_panic(expected = "the drill does not pass a sound cluster")]
     fn the_drill_of_a_long_history_passes_on_one_core() {
         confine_to(1);
-        let (dir, started) = (TestDir::new(), Instant::now());
+        let (dir, started) = (TestDir::on_any_cores(), Instant::now());
         let mut command = dir.command(
             "drill long-history --seconds 3 --keep . --partitions 1 --keep-local 1MB --rate 40000 \
              --batch 200 --accounts 1000",

@@ -4,7 +4,6 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -14,6 +13,8 @@ use rustls::{ClientConnection, StreamOwned};
 use serde_json::Value;
 use service::Caller;
 
+use crate::berths::Berth;
+
 const PROGRAM: &str = env!("CARGO_BIN_EXE_meridian");
 pub const LIGHT_LOAD: &str = "--rate 400 --accounts 1000";
 /// The timeout for anything that should take only a moment, so that a hang fails the test.
@@ -22,39 +23,21 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// A temporary directory for a lab. Commands run inside it, so they name the lab as `--dir .`.
 pub struct TestDir {
     watchdog: Watchdog,
-    _permit: Permit,
-}
-
-/// A permit to run a cluster. The permits limit how many tests run clusters at once, so that they
-/// do not overload a small machine.
-struct Permit;
-
-/// An idle lab uses half a core, and one under a light load about one. The rest is slack for bursts.
-const CORES_PER_CLUSTER: usize = 4;
-static PERMITS_TAKEN: Mutex<usize> = Mutex::new(0);
-static PERMIT_RELEASED: Condvar = Condvar::new();
-
-impl Permit {
-    fn wait() -> Self {
-        let permits = thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_CLUSTER);
-        *PERMIT_RELEASED
-            .wait_while(PERMITS_TAKEN.lock().unwrap(), |taken| *taken >= permits)
-            .unwrap() += 1;
-        Self
-    }
-}
-
-impl Drop for Permit {
-    fn drop(&mut self) {
-        *PERMITS_TAKEN.lock().unwrap() -= 1;
-        PERMIT_RELEASED.notify_one();
-    }
+    berth: Berth,
 }
 
 impl TestDir {
     pub fn new() -> Self {
-        let permit = Permit::wait();
-        Self { watchdog: Watchdog::of_temporary_lab(PROGRAM.as_ref()).unwrap(), _permit: permit }
+        Self::in_berth(Berth::wait().confine_this_thread())
+    }
+
+    /// For a test that needs more cores than one lab is given, or chooses them itself.
+    pub fn on_any_cores() -> Self {
+        Self::in_berth(Berth::wait())
+    }
+
+    fn in_berth(berth: Berth) -> Self {
+        Self { watchdog: Watchdog::of_temporary_lab(PROGRAM.as_ref()).unwrap(), berth }
     }
 
     pub fn with_lab() -> Self {
@@ -98,6 +81,7 @@ impl TestDir {
             command.args(["--id", &uuid::Uuid::new_v4().to_string()]);
         }
         command.env("TMPDIR", self.path()).env_remove("MERIDIAN_CLUSTER");
+        command.env(lab::NETWORK_VARIABLE, self.berth.network().to_string());
         command.env("XDG_STATE_HOME", self.path().join("state"));
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command

@@ -641,11 +641,13 @@ fn a_finished_replacement_that_is_run_again_is_not_misled_by_a_node_that_is_cut_
 
 /// Returns an address that closes its first connections, and passes the later ones on to `target`.
 pub fn relay_after(closed: usize, target: &str) -> String {
-    let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), target.to_owned());
+    // The target's certificate is valid only for its own host.
+    let target: std::net::SocketAddr = target.parse().unwrap();
+    let listener = TcpListener::bind((target.ip(), 0)).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     std::thread::spawn(move || {
         for near in listener.incoming().flatten().skip(closed) {
-            let Ok(far) = TcpStream::connect(&target) else { continue };
+            let Ok(far) = TcpStream::connect(target) else { continue };
             let back = (far.try_clone().unwrap(), near.try_clone().unwrap());
             for (mut from, mut to) in [(near, far), back] {
                 std::thread::spawn(move || std::io::copy(&mut from, &mut to));

@@ -5,6 +5,7 @@
 
 mod admin;
 mod backups;
+mod berths;
 mod certificates;
 mod cleanup;
 mod connection;

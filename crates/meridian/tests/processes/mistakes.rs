@@ -37,8 +37,7 @@ fn a_second_process_cannot_share_a_data_directory() {
     let dir = TestDir::with_lab();
     edit(&dir, |cluster| {
         let a1 = &mut cluster.nodes[0];
-        [a1.api, a1.peer] =
-            [&a1.api, &a1.peer].map(|address| address.replace("127.0.0.1", "127.0.0.2"));
+        [a1.api, a1.peer] = [&a1.api, &a1.peer].map(|address| address.replace(".1:", ".2:"));
     });
     dir.refuse(
         "node --cluster edited.json --name a1",

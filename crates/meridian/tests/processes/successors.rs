@@ -55,8 +55,8 @@ fn a_recovery_does_not_take_nodes_that_refuse_its_certificate_for_dead() {
 fn a_recovery_does_not_take_running_survivors_whose_api_it_cannot_reach_for_dead() {
     let dir = three_banks();
     let mut firewalled = Cluster { file: dir.path().join("firewalled.json"), ..dir.cluster() };
-    // The lab's nodes listen on 127.0.0.1 alone.
-    firewalled.nodes.iter_mut().for_each(|it| it.api = it.api.replace("127.0.0.1", "127.0.0.2"));
+    // The lab's nodes listen only on addresses that end in 1.
+    firewalled.nodes.iter_mut().for_each(|it| it.api = it.api.replace(".1:", ".2:"));
     firewalled.save().unwrap();
     let why = refusal_of(&dir, "recover --lost a --yes --timeout 1 --cluster firewalled.json");
     assert!(why.contains("its API cannot be reached from here"), "{why}");
