@@ -252,6 +252,8 @@ These ten decisions explain the system, and are best read in this order.
 - [345 Without the witness, a recovery waits until the senders say which requests to execute](decisions/345-the-senders-decide-what-a-recovery-cannot.md)
 - [346 A ledger that follows a loss withdraws the permissions that a lost act could have ended](decisions/346-a-loss-withdraws-permissions.md)
 - [400 A request in doubt gets the outcome that its sender was told, or none](decisions/400-no-outcome-contradicts-an-answer.md)
+- [1140 A standby follows the stable archive, and checks it](decisions/1140-a-standby-follows-the-stable-archive.md)
+- [1141 A promotion prepares every machine, and then converts them](decisions/1141-a-promotion-prepares-and-then-converts.md)
 
 ### Testing
 

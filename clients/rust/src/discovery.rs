@@ -54,6 +54,8 @@ pub async fn discover(
         acting_operator: None,
         history: None,
         standby: None,
+        follows: None,
+        promoted_from: None,
         topology_version: 0,
         filter_memory_mib: None,
         nodes: Vec::new(),

@@ -70,7 +70,7 @@ pub use accounts_file::AccountsFile;
 pub use admin::{AdminError, ChangeAnswer};
 pub use answer::{BalanceAnswer, CallError, NoAnswer, TransferAnswer};
 pub use attempt_error::AttemptError;
-pub use backup::BackupClient;
+pub use backup::{BackupClient, ReportAnswer};
 pub use certificates::CertificateSurvey;
 pub use client::{Client, Options};
 pub use config::{LedgerChanged, Loss};

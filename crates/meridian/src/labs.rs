@@ -36,6 +36,11 @@ pub struct Shape {
     /// keep it all]
     #[arg(long, value_name = "SIZE")]
     keep_local: Option<config::Size>,
+    // A standby bounds what the loss of the region costs. It is off because its three processes take
+    // processor time from the nodes. See journal/decisions/1140-a-standby-follows-the-stable-archive.md.
+    /// Add a standby in a far region, over a round trip of 40 ms
+    #[arg(long)]
+    standby: bool,
 }
 
 pub fn delay(text: &str) -> Result<Duration, String> {
@@ -55,6 +60,7 @@ impl Shape {
             witness_ms: witness_delay,
             site_ms: site_delay,
             keep_local,
+            standby,
         } = *self;
         Plan {
             roster,
@@ -63,6 +69,7 @@ impl Shape {
             witness_delay,
             site_delay,
             keep_local,
+            standby,
             members: Population::members().collect(),
             ..Plan::default()
         }

@@ -68,7 +68,7 @@ fn main() {
             .print_and_exit(true)
         }
         Ok(CommandLine { json, command }) => {
-            server::allow_huge_pages(matches!(command, Command::Node(_)));
+            server::allow_huge_pages(matches!(command, Command::Node(_) | Command::Standby(_)));
             let report = command.run();
             report.unwrap_or_else(Report::of_error).print_and_exit(json)
         }

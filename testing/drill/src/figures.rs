@@ -110,6 +110,8 @@ pub struct Figures {
     pub upgrade: Option<UpgradeFigures>,
     #[serde(flatten)]
     pub recover: Option<RecoverFigures>,
+    #[serde(flatten)]
+    pub region: Option<crate::region_loss::RegionFigures>,
     pub violations: u64,
     /// Targets of speed or size that were not met.
     pub missed: Vec<String>,
@@ -261,6 +263,7 @@ impl Figures {
             restore: None,
             upgrade: None,
             recover: None,
+            region: None,
             surge: seen.surge,
             violations: verdict.violations(),
             missed: seen.missed,

@@ -22,6 +22,7 @@ mod overload;
 mod payrolls;
 mod plot;
 mod recover;
+mod region_loss;
 mod removals;
 mod restore;
 mod rolling;

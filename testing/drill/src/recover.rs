@@ -207,30 +207,41 @@ fn recover(run: &mut Run, disaster: Disaster, lost: Target) -> Result<Recovery> 
     run.testbed.cluster = new;
     run.mark("the members continue in the new ledger");
 
+    let command_to_service = await_service(run, began)?;
+    await_backlog(run)?;
+    let Repaired { lost, outcomes_changed } = repair(run, &acknowledged)?;
+    Ok(Recovery {
+        disaster,
+        verdict: report["verdict"].as_str().unwrap_or_default().to_owned(),
+        command_s: seconds(command_time),
+        command_to_service_s: seconds(command_to_service),
+        sent_again: acknowledged.in_doubt.len(),
+        transfers_lost: lost,
+        transfers_repaired: lost,
+        outcomes_changed,
+        refused_by_old_machines: 0,
+    })
+}
+
+/// Returns how long after `began` every partition had settled a new transfer.
+pub(crate) fn await_service(run: &mut Run, began: Duration) -> Result<Duration> {
     let outage_end = |run: &Run| run.stream.timeline().longest_outage(began..run.now()).end;
     wait_for(run, "service in every partition", |run| {
         outage_end(run) + DETECTION_TIME < run.now()
     })?;
-    let mut recovery = Recovery {
-        disaster,
-        verdict: report["verdict"].as_str().unwrap_or_default().to_owned(),
-        command_s: seconds(command_time),
-        command_to_service_s: seconds(outage_end(run) - began),
-        sent_again: acknowledged.in_doubt.len(),
-        transfers_lost: 0,
-        transfers_repaired: 0,
-        outcomes_changed: 0,
-        refused_by_old_machines: 0,
-    };
-    await_backlog(run)?;
-    repair(run, &acknowledged, &mut recovery)?;
-    Ok(recovery)
+    Ok(outage_end(run) - began)
+}
+
+/// How many transfers were lost and have an outcome again, and how many of those have another one.
+pub(crate) struct Repaired {
+    pub lost: usize,
+    pub outcomes_changed: usize,
 }
 
 /// Finds out which transfers were lost, and sends again all that may have been. The lookups come
 /// first, because a transfer that has been sent again is no longer missing. The checker judges the
 /// lookups.
-fn repair(run: &mut Run, acknowledged: &Acknowledged, recovery: &mut Recovery) -> Result<()> {
+pub(crate) fn repair(run: &mut Run, acknowledged: &Acknowledged) -> Result<Repaired> {
     let Testbed { load, cluster, progress, .. } = &run.testbed;
     progress("looking up what the old ledger had acknowledged");
     load.look_up_all(cluster, acknowledged.latest_kept[..].into())?;
@@ -239,13 +250,9 @@ fn repair(run: &mut Run, acknowledged: &Acknowledged, recovery: &mut Recovery) -
     let outcomes = run.testbed.load.new_outcomes(acknowledged);
     let repaired =
         || lost.iter().filter_map(|id| Some((acknowledged.in_doubt[id].1, *outcomes.get(id)?)));
-    (recovery.transfers_lost, recovery.transfers_repaired) = (lost.len(), repaired().count());
-    recovery.outcomes_changed = repaired().filter(|(first, second)| first != second).count();
-    ensure!(
-        recovery.transfers_repaired == lost.len(),
-        "a lost transfer has no outcome in the new ledger"
-    );
-    Ok(())
+    ensure!(repaired().count() == lost.len(), "a lost transfer has no outcome in the new ledger");
+    let outcomes_changed = repaired().filter(|(first, second)| first != second).count();
+    Ok(Repaired { lost: lost.len(), outcomes_changed })
 }
 
 /// Calls the lost machines, as a member that has not heard of the recovery would. Returns how many
@@ -299,7 +306,7 @@ async fn refuses(endpoint: &Endpoint, jobs: &[Job]) -> Result<()> {
 }
 
 /// Runs `meridian` with these arguments, as an operator would, and returns its JSON report.
-fn run_command(run: &mut Run, words: &[&str]) -> Result<Value> {
+pub(crate) fn run_command(run: &mut Run, words: &[&str]) -> Result<Value> {
     let line = format!("meridian {}", words.join(" "));
     run.mark(format!("ran {line}"));
     let mut command = run.lab()?.operator_command(words);

@@ -137,6 +137,7 @@ impl Figures {
         rows.extend(self.cold.as_ref().map(|cold| ("Cold disks", cold.to_string())));
         rows.extend(self.growth.as_ref().map(|growth| ("Growth", growth.to_string())));
         rows.extend(self.restore.as_ref().map(|restore| ("Backups", restore.to_string())));
+        rows.extend(self.region.as_ref().map(|region| ("Standby", region.to_string())));
         let recoveries = self.recover.iter().flat_map(|recover| &recover.recoveries);
         rows.extend(recoveries.map(|recovery| ("Disaster", recovery.to_string())));
         rows.extend(self.costs().into_iter().flatten());

@@ -10,6 +10,9 @@ use crate::{Lab, Machine, Target};
 
 impl Lab {
     pub fn wipe(&self, target: Target) -> Result<()> {
+        if let Some(done) = self.on_standby(target, Self::wipe) {
+            return done;
+        }
         self.on_disks(target, "wipe", |data| remove(data).and_then(|()| fs::create_dir(data)))
     }
 

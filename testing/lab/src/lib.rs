@@ -11,6 +11,7 @@
 //! replaced/NAME/    the files and the disk of the previous machine with that name
 //! logs/NAME.log     a machine's output
 //! object-stores/    the two stores for old history, if the lab has them
+//! standby/          the lab's standby in a far region, if it has one, which is a lab too
 //! disk-faults/      that library, and its settings for each machine
 //! state.json        the ports, the delays, the faults and the processes
 //! ```
@@ -32,6 +33,7 @@ mod process;
 mod relay;
 mod restore;
 mod setup;
+mod standby;
 mod state;
 mod tcp_link;
 mod usage;

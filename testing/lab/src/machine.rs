@@ -47,7 +47,8 @@ impl Roster {
     }
 
     pub fn of(self, target: Target) -> impl Iterator<Item = Machine> + Clone {
-        self.all().filter(move |&machine| target.includes(machine))
+        let standby = (target == Target::STANDBY).then_some(Machine::STANDBY);
+        self.all().filter(move |&machine| target.includes(machine)).chain(standby)
     }
 
     /// Returns each pair of a sender and a receiver on the link, in the link's direction only.
@@ -92,10 +93,14 @@ pub struct Machine {
 
 impl Machine {
     pub const WITNESS: Self = Self { site: Site::Witness, number: 1 };
+    /// The whole far region, as the other end of a link. It is in no roster, so `all` leaves it out.
+    pub(crate) const STANDBY: Self = Self { site: Site::Witness, number: 2 };
 
     pub fn name(self) -> String {
         if self == Self::WITNESS {
             self.site.to_string()
+        } else if self == Self::STANDBY {
+            "standby".into()
         } else {
             format!("{}{}", self.site, self.number)
         }
@@ -115,7 +120,8 @@ impl FromStr for Machine {
     type Err = BadTarget;
 
     fn from_str(name: &str) -> Result<Self, BadTarget> {
-        let known = Roster::LARGEST.all().find(|machine| machine.name() == name);
+        let known =
+            Roster::LARGEST.all().chain([Self::STANDBY]).find(|machine| machine.name() == name);
         known.ok_or_else(|| BadTarget::Name(name.to_owned()))
     }
 }
@@ -151,13 +157,14 @@ pub enum Target {
 
 impl Target {
     pub const WITNESS: Self = Self::One(Machine::WITNESS);
+    pub const STANDBY: Self = Self::One(Machine::STANDBY);
 
     pub fn includes(self, machine: Machine) -> bool {
         match self {
             Self::One(one) => one == machine,
             Self::SiteA => machine.site == Site::A,
             Self::SiteB => machine.site == Site::B,
-            Self::All => true,
+            Self::All => machine != Machine::STANDBY,
         }
     }
 
@@ -198,6 +205,7 @@ pub struct Link(pub Target, pub Target);
 impl Link {
     pub const BETWEEN_SITES: Self = Self(Target::SiteA, Target::SiteB);
     pub const EVERY: Self = Self(Target::All, Target::All);
+    pub const TO_STANDBY: Self = Self(Target::All, Target::STANDBY);
 
     pub fn reversed(self) -> Self {
         Self(self.1, self.0)
@@ -222,7 +230,9 @@ impl fmt::Display for Link {
 
 #[derive(Debug, Eq, PartialEq, thiserror::Error)]
 pub enum BadTarget {
-    #[error("`{0}` is not in a lab; name a machine (a1, b2, witness), a site (a, b), or all")]
+    #[error(
+        "`{0}` is not in a lab; name a machine (a1, b2, witness), a site (a, b), standby, or all"
+    )]
     Name(String),
     #[error("`{0}` is not in this lab, which has {1}")]
     Absent(Target, Roster),

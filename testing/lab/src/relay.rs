@@ -106,7 +106,8 @@ impl Relay {
         if before.resets != self.state.resets {
             self.links.values().for_each(|link| link.reset());
         }
-        let pairs = self.state.roster.pairs(Link::EVERY);
+        let pairs =
+            self.state.roster.pairs(Link::EVERY).chain(self.state.both_ways(Link::TO_STANDBY));
         let new: Vec<_> = pairs.filter(|pair| !self.links.contains_key(pair)).collect();
         self.links.extend(new.iter().map(|&pair| (pair, Arc::default())));
         if before.gray.links != self.state.gray.links {
@@ -114,10 +115,12 @@ impl Relay {
         }
         self.set_disks()?;
         self.tick()?;
-        for (from, to) in new {
+        // A standby calls the nodes' API, and nobody calls it.
+        for (from, to) in new.into_iter().filter(|&(_, to)| to != Machine::STANDBY) {
             let shared = self.shared.clone();
+            let port = if from == Machine::STANDBY { State::api } else { State::peer };
             let destination =
-                move || shared.read().unwrap_or_else(PoisonError::into_inner).peer(to);
+                move || port(&shared.read().unwrap_or_else(PoisonError::into_inner), to);
             let [out, back] = [(from, to), (to, from)].map(|pair| self.links[&pair].clone());
             tcp_link::carry(listen(self.state.ports.relayed(from, to))?, destination, out, back);
         }

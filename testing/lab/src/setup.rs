@@ -29,6 +29,8 @@ pub struct Plan {
     pub older: Option<PathBuf>,
     /// See [`Cluster::filter_memory_mib`]. It counts only for a new lab.
     pub filter_memory_mib: Option<u32>,
+    /// Gives the lab a standby, if it has none.
+    pub standby: bool,
 }
 
 impl Lab {
@@ -58,7 +60,8 @@ impl Lab {
                 cluster.save()?;
             }
             Ok(cluster.issue_members(plan.members.iter().copied())?)
-        })
+        })?;
+        if plan.standby { self.create_standby() } else { Ok(()) }
     }
 
     /// Heals every fault, and returns once all machines serve. `progress` is told what they are
@@ -68,7 +71,9 @@ impl Lab {
         Watch::start(&self.cluster()?)?.await_normal(|waiting_for| {
             progress(waiting_for);
             self.ensure_running(Target::All)
-        })
+        })?;
+        progress("the standby");
+        self.await_standby()
     }
 
     /// Heals every fault, and does not wait for the machines to serve.
@@ -81,7 +86,8 @@ impl Lab {
             self.start_store(Target::All)?;
         }
         self.resume(Target::All)?;
-        self.start(Target::All)
+        self.start(Target::All)?;
+        self.start_any_standby()
     }
 
     /// Bootstraps the cluster, unless the lab exists. The state file is written last, so a

@@ -40,7 +40,9 @@ impl Default for Delays {
 
 impl Delays {
     pub(crate) fn between(self, from: Machine, to: Machine) -> Duration {
-        if from.site() == to.site() {
+        if [from, to].contains(&Machine::STANDBY) {
+            crate::standby::FAR_DELAY
+        } else if from.site() == to.site() {
             self.within_site
         } else if [from, to].contains(&Machine::WITNESS) {
             self.witness
@@ -54,6 +56,9 @@ impl Delays {
 pub(crate) struct State {
     pub roster: Roster,
     pub ports: Ports,
+    /// In a standby, those of the lab that it follows.
+    #[serde(default)]
+    pub ledger_ports: Option<Ports>,
     /// How often each machine has been replaced.
     pub replacements: BTreeMap<Machine, u8>,
     pub delays: Delays,
@@ -75,6 +80,7 @@ impl State {
         Self {
             roster,
             ports,
+            ledger_ports: None,
             replacements: [].into(),
             delays: Delays::default(),
             cuts: [].into(),

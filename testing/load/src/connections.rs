@@ -6,7 +6,7 @@
 //! until it gives a fresh answer.
 
 use std::mem;
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError, RwLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -82,7 +82,8 @@ pub(crate) struct Endpoints {
     /// one.
     pub ledger: KnownLedger,
     /// Indexed by node, and then by caller.
-    by_node: Vec<Vec<Route>>,
+    by_node: RwLock<Vec<Vec<Route>>>,
+    protocol: Protocol,
     share: Share,
 }
 
@@ -100,11 +101,18 @@ impl Endpoints {
         let site =
             |node: &config::Node| if node.site == config::Site::A { Site::A } else { Site::B };
         let sites: Vec<_> = cluster.data_nodes().map(site).collect();
-        let mut by_node = vec![Vec::new(); sites.len()];
-        let ledger = KnownLedger::new(cluster.id);
-        for (number, &caller) in (1..).zip(&callers) {
+        let (ledger, by_node) = (KnownLedger::new(cluster.id), RwLock::default());
+        let endpoints = Self { callers, sites, ledger, by_node, protocol, share };
+        endpoints.lead_to(cluster).map(|()| endpoints)
+    }
+
+    /// Makes new connections to this cluster, whose sites must have as many nodes as the first one's.
+    pub fn lead_to(&self, cluster: &Cluster) -> Result<()> {
+        let Self { callers, ledger, protocol, .. } = self;
+        let (mut by_node, protocol) = (vec![Vec::new(); self.sites.len()], *protocol);
+        for (number, &caller) in (1..).zip(callers) {
             if protocol == Protocol::Grpc && number % BANKS_PER_LIBRARY_USER == 0 {
-                let endpoints = client::Endpoint::all_with_ledger(cluster, caller, &ledger)?;
+                let endpoints = client::Endpoint::all_with_ledger(cluster, caller, ledger)?;
                 for (of_node, endpoint) in by_node.iter_mut().zip(endpoints) {
                     of_node.push(Route::Library(endpoint));
                 }
@@ -115,7 +123,12 @@ impl Endpoints {
                 of_node.push(Route::Direct(Endpoint::new(node, &tls, protocol, ledger.clone())));
             }
         }
-        Ok(Self { callers, sites, ledger, by_node, share })
+        *self.by_node.write().unwrap_or_else(PoisonError::into_inner) = by_node;
+        Ok(())
+    }
+
+    fn route(&self, node: usize, line: Line) -> Route {
+        self.by_node.read().unwrap_or_else(PoisonError::into_inner)[node][line.caller].clone()
     }
 
     pub fn operator(&self) -> Line {
@@ -333,8 +346,7 @@ impl Connections {
         if matches!(node.connections[place], Connection::Closed) && node.opening < OPENING_MAX {
             node.connections[place] = Connection::Opening;
             node.opening += 1;
-            let (endpoint, events) =
-                (self.endpoints.by_node[index][line.caller].clone(), self.events.clone());
+            let (endpoint, events) = (self.endpoints.route(index, line), self.events.clone());
             node.readers.spawn(read_connection(endpoint, index, node.generation, line, events));
         }
     }

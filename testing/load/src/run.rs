@@ -100,6 +100,11 @@ impl Load {
         })
     }
 
+    /// Calls these nodes from now on, as the members do once a standby has been promoted.
+    pub fn move_to(&self, cluster: &Cluster) -> Result<()> {
+        self.endpoints.lead_to(cluster)
+    }
+
     /// Continues in the ledger that a disaster recovery or a restore has created.
     ///
     /// From now on no answer is accepted from an older ledger, even on a connection that is already

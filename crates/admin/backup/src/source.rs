@@ -1,5 +1,5 @@
-//! Reads from the running cluster for a backup. It uses one node until that node fails, and then
-//! moves to the next.
+//! Reads from the running cluster for a backup or a standby. It uses one node until that node fails, and
+//! then moves to the next.
 
 use std::collections::BTreeSet;
 use std::thread::sleep;
@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use client::{BackupClient, Endpoint};
-use ledger::{ArchiveBatch, ArchiveOffset, AuditLog, BackupCut, CutTag, PartitionId};
+use ledger::{ArchiveBatch, ArchiveOffset, AuditLog, BackupCut, CutTag, Epoch, PartitionId};
 use tokio::runtime::Handle;
 
 use crate::Progress;
@@ -21,6 +21,9 @@ const ADOPTIONS_MAX: usize = 8;
 /// How many nodes must report no valid record at an offset before the backup concludes that the
 /// histories differ. One replica may be damaged there.
 const MISSES_MIN: usize = 2;
+/// How long a standby waits for one node before it turns to the next. The wait grows for a slow link.
+const ATTEMPT_TIMEOUT_MIN: Duration = Duration::from_millis(450);
+const ATTEMPT_TIMEOUT_MAX: Duration = Duration::from_secs(30);
 
 /// The error for a cluster whose archive does not continue from the records that were already
 /// copied.
@@ -33,6 +36,8 @@ pub(crate) struct Source {
     clients: Vec<BackupClient>,
     turns: Turns,
     timeout: Duration,
+    /// Only a standby has one. A backup is in no hurry, and leaves that to its client.
+    attempt_timeout: Option<Duration>,
 }
 
 impl Source {
@@ -42,7 +47,35 @@ impl Source {
             clients: nodes.iter().cloned().map(BackupClient::new).collect(),
             turns,
             timeout,
+            attempt_timeout: None,
         }
+    }
+
+    /// A standby's source, which asks the node in place `first` first, and each node at least once.
+    pub fn of_standby(runtime: Handle, nodes: &[Endpoint], first: usize) -> Self {
+        Self {
+            runtime,
+            clients: nodes.iter().cloned().map(BackupClient::of_standby).collect(),
+            turns: Turns::new(vec![true; nodes.len()], first % nodes.len()),
+            timeout: CUT_TIMEOUT,
+            attempt_timeout: Some(ATTEMPT_TIMEOUT_MIN),
+        }
+    }
+
+    /// Returns the epoch of a standby's cut that was made after this call began.
+    pub fn make_cut(&mut self) -> Result<Epoch> {
+        self.try_each_node(Duration::ZERO, Duration::ZERO, async |client| {
+            Ok(client.make_cut().await?)
+        })
+    }
+
+    /// Returns the partition's part of that cut.
+    pub fn part(&mut self, partition: PartitionId, epoch: Epoch) -> Result<BackupCut> {
+        self.try_each_node(Duration::ZERO, Duration::ZERO, async |client| {
+            let part = BackupCut::from_bytes(&client.part(partition, epoch).await?)?;
+            ensure!((part.partition(), part.epoch()) == (partition, epoch), "it sent another cut");
+            Ok(part)
+        })
     }
 
     /// Returns every partition's snapshot of one cut. Everything that was acknowledged before this
@@ -142,12 +175,29 @@ impl Source {
     ) -> Result<T> {
         self.turns.try_each(patience, timeout, |node| {
             let client = &mut self.clients[node];
-            self.runtime.block_on(ask(client)).map_err(|error| match client.node.ledger.change() {
+            let attempt = within(self.attempt_timeout.as_mut(), ask(client));
+            self.runtime.block_on(attempt).map_err(|error| match client.node.ledger.change() {
                 Some(change) => anyhow!(config::Error::LedgerChanged(change)),
                 None => anyhow!("{}: {error}", client.node.name),
             })
         })
     }
+}
+
+/// Gives up on an attempt after `limit`, which follows the time that answers take.
+async fn within<T>(
+    limit: Option<&mut Duration>,
+    attempt: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let (Some(limit), began) = (limit, Instant::now()) else { return attempt.await };
+    let answer = tokio::time::timeout(*limit, attempt).await;
+    let next = match &answer {
+        Ok(Ok(_)) => (3 * began.elapsed()).max(limit.mul_f32(0.8)),
+        Ok(Err(_)) => *limit,
+        Err(_) => limit.mul_f32(1.25),
+    };
+    *limit = next.clamp(ATTEMPT_TIMEOUT_MIN, ATTEMPT_TIMEOUT_MAX);
+    answer.unwrap_or_else(|_| bail!("it did not answer in time"))
 }
 
 /// Collects one cut's snapshots, given the first partition's. `fetch` returns one of that cut or a later.

@@ -151,6 +151,8 @@ pub enum Command {
     KeyedProposal(CallRef, Box<KeyedStep>),
     /// From rules 5, a member asks for what it saw was so already. That raises the revision by two.
     RenewOwn(CallRef, OwnBlock),
+    /// Asks the admin partition for a [`crate::StandbyCut`]. It changes no state, and displaces no backup's cut.
+    StandbyCut(CutTag),
 }
 
 /// The two encodings of a request to move or hold money.

@@ -13,6 +13,7 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `simulation` | The simulator's corruptions of memory, under the feature of that name |
+//! | `mirror` | A standby's copy of a partition, which follows the archive from cut to cut |
 //! | `rebuild`, `verify` | Recomputing the accounts from the archive, for a restore or a proof |
 //! | `query` | Feeds, statements, and the lists of declines and of audit entries |
 //! | `executor` | Runs the passes as log entries and messages arrive |
@@ -38,6 +39,7 @@ mod epoch;
 mod executor;
 mod intent;
 mod messages;
+mod mirror;
 mod partition;
 mod passes;
 mod positions;
@@ -62,6 +64,7 @@ pub use executor::{Advance, Executor};
 pub use intent::{Intent, IntentKey};
 pub use messages::PassMessage;
 pub use messages::receipt::Receipt;
+pub use mirror::{Mirror, MirrorImage};
 pub use model::*;
 pub use partition::Partition;
 pub use partition::images::VerifyImage;
@@ -77,7 +80,7 @@ pub use request::{
     Basis, CallRef, DecisionNotice, RecentOutcome, RecentStep, Request, StepRequest,
 };
 pub use stored::checkpoint::CheckpointImage;
-pub use stored::cut::BackupCut;
+pub use stored::cut::{BackupCut, StandbyCut};
 pub use verify::proof::Proof;
 pub use watermark::{Uploaded, Watermark};
 

@@ -11,20 +11,24 @@ use crate::{BackupCut, Partition};
 pub enum BadCut {
     #[error(transparent)]
     Damaged(#[from] DamagedRecord),
-    #[error("account {0} is opened twice, or is used before it is opened")]
+    #[error(
+        "account {0} is opened twice, is used before it is opened, or has a posting that does not follow its last"
+    )]
     Account(AccountId),
     #[error("the archive's records do not match those recorded in the backup cut")]
     OtherRecords,
     #[error("an account was corrupted in this machine's memory; use another machine")]
     CorruptMemory,
+    #[error("the records do not add up to the cut's balances and holds")]
+    Unbalanced,
 }
 
 /// One partition, while its archive is read from the beginning.
 pub struct Rebuild {
-    snapshot: BackupCut,
-    accounts: AccountTable,
-    read: ArchiveOffset,
-    digest: ArchiveDigest,
+    pub(crate) snapshot: BackupCut,
+    pub(crate) accounts: AccountTable,
+    pub(crate) read: ArchiveOffset,
+    pub(crate) digest: ArchiveDigest,
     transfers: u64,
     /// How many accounts the partition had at each cut-off, if the cut's openings must be dated.
     opened_by_cutoff: Option<Vec<usize>>,
@@ -74,10 +78,18 @@ impl Rebuild {
 
     /// Takes the next whole records.
     pub fn read(&mut self, records: &[u8]) -> Result<(), BadCut> {
+        self.read_with(records, Self::apply_record)
+    }
+
+    pub(crate) fn read_with(
+        &mut self,
+        records: &[u8],
+        mut apply: impl FnMut(&mut Self, Record) -> Result<(), BadCut>,
+    ) -> Result<(), BadCut> {
         let mut rest = records;
         while !rest.is_empty() {
             let (record, len) = Record::decode(rest, self.read)?;
-            self.apply_record(record)?;
+            apply(self, record)?;
             self.read.0 += len as u64;
             rest = &rest[len..];
         }
@@ -85,7 +97,7 @@ impl Rebuild {
         Ok(())
     }
 
-    fn apply_record(&mut self, record: Record) -> Result<(), BadCut> {
+    pub(crate) fn apply_record(&mut self, record: Record) -> Result<(), BadCut> {
         let (accounts, at) = (&mut self.accounts, self.read);
         match record {
             Record::Opened(opening) if accounts.get(opening.account).is_some() => {
@@ -125,14 +137,16 @@ impl Rebuild {
 
     /// The partition as it was at the cut.
     pub fn finish(self) -> Result<Partition, BadCut> {
-        let Self { snapshot, accounts, read, digest, .. } = self;
-        if accounts.is_corrupt() {
+        self.check_is_at_cut()?;
+        Ok(Partition::of(self.accounts, self.snapshot.state, self.read))
+    }
+
+    pub(crate) fn check_is_at_cut(&self) -> Result<(), BadCut> {
+        if self.accounts.is_corrupt() {
             return Err(BadCut::CorruptMemory);
         }
-        if (read, digest) != (snapshot.archive_end(), snapshot.archive_digest()) {
-            return Err(BadCut::OtherRecords);
-        }
-        Ok(Partition::of(accounts, snapshot.state, read))
+        let cut = (self.snapshot.archive_end(), self.snapshot.archive_digest());
+        ((self.read, self.digest) == cut).then_some(()).ok_or(BadCut::OtherRecords)
     }
 }
 

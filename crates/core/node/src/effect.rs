@@ -21,6 +21,8 @@ pub enum Effect {
     Discard(Box<Executor>),
     /// An image for a verification. Check it or drop it on another thread.
     VerifyImage(Box<VerifyImage>),
+    /// A replica's part of a stable cut for the standby.
+    StandbyCut(Box<ledger::StandbyCut>),
     /// This node's replica of the partition may have computed a wrong result. Stop the process, and
     /// do not use the node again. A restart executes the log afresh from the last checkpoint.
     Halt(PartitionId, Divergence),

@@ -26,6 +26,8 @@ pub enum Input {
     /// Asks for a backup cut. The request may be lost, so check whether the admin partition has
     /// recorded a cut with this tag.
     Cut(CutTag),
+    /// Asks every replica in the cluster to produce an [`crate::Effect::StandbyCut`]. The request may be lost.
+    StandbyCut(CutTag),
     /// All the drains and the eviction that are in force. The node does not store them, so send
     /// them after each start and after each change.
     Maintenance(Maintenance),
@@ -50,8 +52,8 @@ impl Input {
     /// it on.
     pub fn is_for_execution(&self) -> bool {
         use Done::{ArchiveRead, Archived, LookedUp, Offloaded};
-        use Input::{Abandon, Call, Cut, Disk, Upgrade, Verify};
-        matches!(self, Call(..) | Abandon(_) | Cut(_) | Verify(_) | Upgrade(_))
+        use Input::{Abandon, Call, Cut, Disk, StandbyCut, Upgrade, Verify};
+        matches!(self, Call(..) | Abandon(_) | Cut(_) | StandbyCut(_) | Verify(_) | Upgrade(_))
             || self.affects_later_calls()
             || matches!(self, Disk(Archived(..) | LookedUp(_) | ArchiveRead(_) | Offloaded(_)))
     }

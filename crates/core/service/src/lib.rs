@@ -48,7 +48,8 @@ pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResu
 pub use roles::{Role, Roles};
 pub use sealed::Sealed;
 pub use standby::{
-    PartitionPosition, StandbyPosition, StandbyReport, StandbyStop, standby_operator,
+    PartitionPosition, STANDBY_LAG_MAX_MS, StandbyPosition, StandbyReport, StandbyStop,
+    standby_operator,
 };
 pub use status::{
     CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, OpenHolds, PartitionStatus,

@@ -56,6 +56,8 @@ pub enum Operation {
     ReadBackupSnapshot,
     ReadBackupRecords,
     FinishBackup,
+    /// A standby asks for a cut, or fetches it.
+    FollowAsStandby,
     /// A standby says what it has. The ledger may need that word before it can serve.
     ReportStandby,
     ChangeMachines,
@@ -159,7 +161,8 @@ impl Operation {
             Self::BeginBackupCut
             | Self::ReadBackupSnapshot
             | Self::ReadBackupRecords
-            | Self::FinishBackup => (BackUp, LocalInTouch, Untouched),
+            | Self::FinishBackup
+            | Self::FollowAsStandby => (BackUp, LocalInTouch, Untouched),
             Self::ReportStandby => (BackUp, Local, Untouched),
 
             Self::Note => (RunCluster, AsRead(1), Untouched),

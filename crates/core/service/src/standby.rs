@@ -7,6 +7,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+/// A standby that is this far behind is reported to the operator.
+pub const STANDBY_LAG_MAX_MS: u64 = 5_000;
+
 /// The operator as whom a standby calls. No other may use its routes.
 pub fn standby_operator() -> OperatorName {
     "standby".parse().expect("it is a name")

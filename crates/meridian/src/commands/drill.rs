@@ -42,10 +42,11 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
     highest: u64,
-    /// How many holds expire at once in the `mass-expiry` drill
-    #[arg(long, value_name = "N", default_value_t = 1_000_000)]
+    /// How many holds expire at once in the `mass-expiry` drill [default: 1000000], or are open in
+    /// `region-loss` [default: 100000]
+    #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
-    holds: u64,
+    holds: Option<u64>,
     /// Make the `recover` drill inject only this disaster [default: power-loss, and then
     /// lost-holder]
     #[arg(long)]

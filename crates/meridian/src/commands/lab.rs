@@ -18,7 +18,8 @@ use crate::progress::Progress;
 use crate::report::Report;
 
 const AFTER_HELP: &str = "\
-A TARGET is a process (a1, a2, ... b1, b2, ... witness), a site (a, b), or all.
+A TARGET is a process (a1, a2, ... b1, b2, ... witness), a site (a, b), or all. After `up --standby`,
+`standby` is one too, as in `kill standby` and `cut all:standby`. It is not part of `all`.
 
 Example:
   meridian lab up --dir lab --sample 1000
@@ -383,6 +384,9 @@ impl LabDirectory {
         let lab = Lab::open(&self.dir, &current_exe()?)?;
         let roster = lab.roster()?;
         targets.iter().try_for_each(|&target| roster.ensure_has(target))?;
+        if targets.contains(&Target::STANDBY) {
+            lab.standby()?;
+        }
         act(&lab)?;
         Ok(Report::new(&json!({ "done": done, "running": lab.running()? }), done))
     }
@@ -419,6 +423,7 @@ fn up(Up { directory, accounts, sample, shape }: Up) -> Result<Report> {
         drill::open_accounts(&cluster, Population::sample().take(len as usize), len.into(), &show)?;
     }
     watchdog.lab().up(|what| progress.show(&format!("waiting for {what}")))?;
+    let lab = watchdog.lab().clone();
     watchdog.dismiss()?;
 
     let dir = directory.dir.display();
@@ -426,6 +431,12 @@ fn up(Up { directory, accounts, sample, shape }: Up) -> Result<Report> {
     text.extend(
         cluster.nodes.iter().map(|node| format!("  {:<8} https://{}\n", node.name, node.api)),
     );
+    if let Ok(standby) = lab.standby() {
+        text += &format!(
+            "Standby:  meridian standby status --cluster {}\n",
+            standby.cluster_file().display()
+        );
+    }
     text +=
         &format!("Next:  export MERIDIAN_CLUSTER={}; meridian status\n", cluster.file.display());
     text += &format!("Stop:  meridian lab down --dir {dir}");

@@ -32,6 +32,7 @@ mod node;
 mod pack;
 mod recover;
 mod restore;
+mod standby;
 mod statement;
 mod status;
 mod transfer;
@@ -80,6 +81,7 @@ pub enum Command {
     Upgrade(upgrade::Args),
     Backup(backup::Args),
     Restore(restore::Args),
+    Standby(standby::Args),
     Recover(recover::Args),
     #[command(hide = true)]
     RecoverStep(recover::StepArgs),
@@ -134,6 +136,7 @@ impl Command {
             Self::Recover(args) => recover::run(args),
             Self::RecoverStep(args) => recover::run_step(args),
             Self::Restore(args) => restore::run(args),
+            Self::Standby(args) => standby::run(args),
             Self::Lab(args) => lab::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Drill(args) => drill::run(args),

@@ -1,9 +1,11 @@
-//! `meridian node` and `meridian witness`: run one process of a cluster until it is stopped.
+//! `meridian node`, `meridian witness` and `meridian standby`: run one process of a cluster until it is stopped.
+//!
+//! With a standby's cluster file all three run a standby, so a promotion need not change a machine's service.
 
 use std::net::IpAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use config::Site;
 
 use crate::arguments::ClusterArgs;
@@ -16,6 +18,7 @@ use crate::report::{Report, remark};
 /// a node at any moment.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian node --cluster /etc/meridian/cluster.json --name a1")]
+#[group(args = ["name"])]
 pub struct NodeArgs {
     /// This node's name in the cluster file
     #[arg(long)]
@@ -50,7 +53,7 @@ struct Common {
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
     /// Connect to a peer at this address, such as a tunnel's, instead of the one in the cluster
-    /// file
+    /// file. For a standby, the peers are the ledger's nodes, and the addresses those of their API
     #[arg(long, value_name = "PEER=ADDRESS", value_parser = peer_and_address)]
     via: Vec<(String, String)>,
     /// Like --via, but the peer need not be in the cluster file. Use it for a peer that may be
@@ -77,6 +80,15 @@ pub fn run_node(args: NodeArgs) -> Result<Report> {
 
 pub fn run_witness(args: WitnessArgs) -> Result<Report> {
     run(args.name, true, args.common)
+}
+
+pub fn run_standby(NodeArgs { name, common }: NodeArgs) -> Result<Report> {
+    let cluster = common.cluster.load()?;
+    ensure!(
+        cluster.follows.is_some(),
+        "this cluster file is a ledger's, and not a standby's; run its machines with `meridian node`"
+    );
+    run(Some(name.clone()), cluster.node(&name)?.site == Site::Witness, common)
 }
 
 pub fn run_sentinel() -> Result<Report> {
@@ -106,6 +118,10 @@ fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report>
     }
     let via = via_if_present.into_iter().chain(via).collect();
     let _flush_on_return = telemetry::log_to_stderr(log_json);
+    if cluster.follows.is_some() {
+        let data = data.as_ref().unwrap_or(&cluster.node(&name)?.data);
+        return backup::standby::follow(&cluster, &name, data, &via).map(|never| match never {});
+    }
     match server::run(&cluster, &server::Options { name, data, listen, via }) {
         Ok(()) => Ok(Report::new(&serde_json::json!({ "stopped": true }), "")),
         // After status 2, systemd would leave the node down.

@@ -44,6 +44,7 @@ mod revocation;
 mod scale;
 mod sentinel;
 mod slow_links;
+mod standby;
 mod successors;
 mod supersession;
 mod unpaid;

@@ -29,6 +29,7 @@ pub(crate) struct ExecutionLoop {
     responders: Slab<Responder>,
     replies: Replies,
     verifier: Verifier,
+    standby: Arc<api::StandbyLink>,
     peers: Peers,
     /// While this is set, the node answers nothing but its status.
     superseded: Option<Superseded>,
@@ -49,6 +50,7 @@ impl ExecutionLoop {
         store: Arc<Store>,
         replies: Replies,
         verifier: Verifier,
+        standby: Arc<api::StandbyLink>,
         peers: Peers,
     ) -> Self {
         Self {
@@ -59,6 +61,7 @@ impl ExecutionLoop {
             responders: Slab::new(),
             replies,
             verifier,
+            standby,
             peers,
             superseded: None,
             enforced: Arc::default(),
@@ -228,6 +231,7 @@ impl ExecutionLoop {
                 }
                 Effect::Disk(job) => self.store.submit_within(job, patience),
                 Effect::VerifyImage(sample) => self.verifier.take(sample),
+                Effect::StandbyCut(cut) => self.standby.keep(*cut),
                 Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
                 Effect::Halt(partition, divergence) => return Err(halt(partition, divergence)),
             }

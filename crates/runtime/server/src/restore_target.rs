@@ -7,6 +7,16 @@ use replication::{Applied, GroupId, Topology};
 
 use crate::setup::{self, ClusterIdentity};
 
+/// What the identity of a node's data directory must say.
+pub fn identity_of(cluster: &Cluster, node: &config::Node) -> Result<store::Identity> {
+    Ok(ClusterIdentity::new(cluster, node)?.identity(node))
+}
+
+/// Where the partition's log begins in a cluster that is made from a cut.
+pub fn restored_log(cluster: &Cluster, partition: PartitionId) -> Result<Applied> {
+    Ok(Applied::restored(&setup::initial_topology(cluster)?, GroupId(partition.0)))
+}
+
 pub struct RestoreTarget {
     topology: Topology,
     name: String,
@@ -15,10 +25,7 @@ pub struct RestoreTarget {
 
 impl RestoreTarget {
     pub fn new(cluster: &Cluster, node: &config::Node) -> Result<Self> {
-        let folder = store::RestoreTarget::new(
-            &node.data,
-            &ClusterIdentity::new(cluster, node)?.identity(node),
-        )?;
+        let folder = store::RestoreTarget::new(&node.data, &identity_of(cluster, node)?)?;
         Ok(Self { topology: setup::initial_topology(cluster)?, name: node.name.clone(), folder })
     }
 

@@ -331,7 +331,7 @@ fn parse_note(bytes: &[u8]) -> io::Result<UpToDate> {
     read_value(&mut FrameReader::new(bytes)?)
 }
 
-fn read_checked(path: &Path) -> io::Result<Option<Vec<u8>>> {
+pub(crate) fn read_checked(path: &Path) -> io::Result<Option<Vec<u8>>> {
     let damaged = || damage(format!("{} does not match its checksum", path.display()));
     let check = |file: Vec<u8>| checked(&file).map(Vec::from).ok_or_else(damaged);
     read_if_present(path)?.map(check).transpose()

@@ -38,3 +38,10 @@ impl Owner {
         Ok(set_thread_res_uid(None, Uid::from_raw(self.user), None)?)
     }
 }
+
+/// Does the work on a thread of its own, which has no more rights than the directory's owner if that exists.
+pub fn as_owner_of<T: Send>(dir: &Path, work: impl FnOnce() -> T + Send) -> io::Result<T> {
+    let owner = if dir.try_exists()? { Owner::to_become_for(dir)? } else { None };
+    let work = || owner.map(Owner::become_on_this_thread).transpose().map(|_| work());
+    std::thread::scope(|scope| crate::partitions::join(scope.spawn(work)))
+}

@@ -96,6 +96,8 @@ impl Cluster {
             acting_operator: None,
             history: None,
             standby: None,
+            follows: None,
+            promoted_from: None,
             topology_version: 0,
             filter_memory_mib: None,
             nodes: nodes.into_iter().map(|plan| plan.lay_out(file)).collect(),

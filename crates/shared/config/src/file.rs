@@ -16,7 +16,7 @@ use uuid::Uuid;
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
 use crate::node::check_layout;
-use crate::{Credentials, Error, History, Loss, Node, Origin, Predecessor, Site, Standby};
+use crate::{Credentials, Error, Follows, History, Loss, Node, Origin, Predecessor, Site, Standby};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Cluster {
@@ -72,6 +72,12 @@ pub struct Cluster {
     /// The ledger's latest standby. A node adds it to its policy when it starts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standby: Option<Standby>,
+    /// Present if this cluster is itself a standby, and not a ledger yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<Follows>,
+    /// The ID that this cluster had as a standby.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub promoted_from: Option<Uuid>,
     /// The version of the topology that `nodes` reflects. At version 0, the order of `nodes`
     /// determines each node's number and replicas.
     #[serde(default)]
@@ -201,6 +207,8 @@ impl Cluster {
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let callers = self.members.values_mut().chain([&mut self.operator]);
+        let callers =
+            callers.chain(self.follows.iter_mut().map(|follows| &mut follows.credentials));
         [&mut self.ca, &mut self.ca_key, &mut self.placement_key]
             .into_iter()
             .chain(self.history.iter_mut().flat_map(History::paths))

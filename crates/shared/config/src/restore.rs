@@ -38,7 +38,9 @@ impl Cluster {
         predecessor.map(Authority::load).transpose()?;
         let mut cluster = Self::plan(file, placement.partitions, nodes)?;
         cluster.lost_ledger = predecessor.map(|it| it.id).max(Some(backed_up.ledger));
-        cluster.id = new_ledger_id(cluster.lost_ledger);
+        // A ledger knows its latest standby by the greatest ID.
+        let standby = predecessor.and_then(|it| it.standby).map(|standby| standby.id);
+        cluster.id = new_ledger_id(cluster.lost_ledger.max(standby));
         (cluster.predecessor, cluster.origin) = (Some(backed_up), Some(origin));
         cluster.keeps_two_person = predecessor.is_some_and(|it| it.keeps_two_person);
         cluster.filter_memory_mib = predecessor.and_then(|it| it.filter_memory_mib);

@@ -68,6 +68,8 @@ pub struct Admin {
     pub(crate) voting_keys: Option<VotingKeys>,
     /// A loss has taken back the rules that the two-person rule needs. It returns with them.
     pub(crate) awaits_two_person: bool,
+    /// The requests for a standby's cut in the running epoch. It is empty between epochs, and is not stored.
+    pub(crate) standby_cuts: Vec<model::CutTag>,
 }
 
 impl Admin {
@@ -80,6 +82,7 @@ impl Admin {
             stability: Stability::at(Epoch::default(), placement),
             verify: Round::default(),
             cut: LatestCut::default(),
+            standby_cuts: Vec::new(),
             oversight: Oversight::default(),
             voting_keys: None,
             awaits_two_person: false,
@@ -132,6 +135,7 @@ impl Admin {
         let directive = |(place, command): (usize, &Command)| match *command {
             Command::Verify(id) => Some(Directive::Verify(id)),
             Command::Cut(tag) => Some(Directive::Cut(tag)),
+            Command::StandbyCut(tag) => Some(Directive::StandbyCut(tag)),
             Command::Upgrade(ref upgrade) => Some(Directive::Upgrade(upgrade.rules)),
             Command::BeginWithTwoPerson => Some(Directive::BeginWithTwoPerson),
             _ => {
@@ -224,6 +228,10 @@ impl Admin {
                 }
                 Directive::Cut(tag) => {
                     self.cut.begin(tag, entry.epoch);
+                    None
+                }
+                Directive::StandbyCut(tag) => {
+                    self.standby_cuts.push(tag);
                     None
                 }
                 Directive::Upgrade(rules) => {

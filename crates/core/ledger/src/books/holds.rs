@@ -76,6 +76,25 @@ impl Holds {
         self.members.get(&member).map_or(0, |it| it.count) + self.open.size() < self.slots
     }
 
+    /// How many holds the members' sums count, and their total.
+    pub fn totals(&self) -> (usize, i128) {
+        self.members
+            .values()
+            .fold((0, 0), |(count, held), sums| (count + sums.count, held + sums.held))
+    }
+
+    /// Replaces the holds, each given with its expiry and its payer, and leaves the members' sums as they are.
+    pub fn replace_open(
+        &mut self,
+        holds: impl IntoIterator<Item = (Timestamp, Payment, MemberId)>,
+    ) {
+        let entry = |(expires, payment, payer): (_, Payment, _)| {
+            let key = (expires, payment.id);
+            (key, Hold { payment, payer, check: Hold::check_of(key, &payment, payer) })
+        };
+        self.open = holds.into_iter().map(entry).collect();
+    }
+
     pub fn payers(&self) -> impl Iterator<Item = MemberId> {
         self.members.keys().copied()
     }

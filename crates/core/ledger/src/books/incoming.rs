@@ -18,6 +18,10 @@ use crate::books::holds::HeldFunds;
 pub(crate) struct Incoming(RedBlackTreeMapSync<(AccountId, TransferId), Amount>);
 
 impl Incoming {
+    pub fn reserve(&mut self, account: AccountId, hold: TransferId, sum: Amount) {
+        self.0.insert_mut((account, hold), sum);
+    }
+
     pub fn sums(&self) -> HeldFunds {
         let mut sums = HeldFunds::default();
         self.0.iter().for_each(|(&(account, _), amount)| sums.change(account, amount.wide()));
@@ -44,8 +48,8 @@ impl Books {
     /// A hold's legs to one account share one reservation, so this may be repeated.
     pub(crate) fn reserve_room(&mut self, account: AccountId, hold: TransferId, sum: Amount) {
         self.release_room(account, hold);
-        if let Some(Incoming(all)) = &mut self.state.incoming {
-            all.insert_mut((account, hold), sum);
+        if let Some(incoming) = &mut self.state.incoming {
+            incoming.reserve(account, hold, sum);
             self.reserved_room.change(account, sum.wide());
         }
     }

@@ -21,6 +21,7 @@ pub(crate) enum Directive {
     /// has the round of the mandate.
     LowerLimit(AdminOpId, AccountId, OverdraftLimit, u8),
     BeginWithTwoPerson,
+    StandbyCut(CutTag),
 }
 
 /// What a partition tells the admin partition in the epoch after that. A change that was made needs

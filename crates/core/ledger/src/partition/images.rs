@@ -8,7 +8,7 @@ use model::VerifyId;
 use crate::books::account_table::AccountTable;
 use crate::messages::receipt::Stability;
 use crate::stored::checkpoint::Header;
-use crate::{BackupCut, CheckpointImage, Partition};
+use crate::{BackupCut, CheckpointImage, Partition, StandbyCut};
 
 /// A partition as it was at the end of a verification's epoch. See [`crate::Proof`].
 #[derive(Clone, Debug)]
@@ -63,6 +63,10 @@ impl Partition {
         if self.admin.cut.epoch == self.epoch() {
             self.backup_cut = Some(Box::new(self.cut_for_backup()));
         }
+        if !self.admin.standby_cuts.is_empty() {
+            let tags = mem::take(&mut self.admin.standby_cuts);
+            self.standby_cut = Some(Box::new(StandbyCut { tags, state: self.cut_for_standby() }));
+        }
     }
 
     /// The latest verification that has begun here.
@@ -80,6 +84,22 @@ impl Partition {
     /// not have been taken for the archive yet.
     pub fn take_backup_cut(&mut self) -> Option<Box<BackupCut>> {
         self.backup_cut.take()
+    }
+
+    /// The same for a standby's cut.
+    pub fn take_standby_cut(&mut self) -> Option<Box<StandbyCut>> {
+        self.standby_cut.take()
+    }
+
+    fn cut_for_standby(&mut self) -> BackupCut {
+        let state = &mut self.books.state;
+        let links = (mem::take(&mut state.skip_links), mem::take(&mut state.payments.ladders));
+        let mut cut = self.cut_for_backup();
+        (self.books.state.skip_links, self.books.state.payments.ladders) = links;
+        let state = &mut cut.state.books;
+        state.payments.holds.replace_open([]);
+        state.incoming.iter_mut().for_each(|incoming| *incoming = Default::default());
+        cut
     }
 
     pub(crate) fn cut_for_backup(&mut self) -> BackupCut {

@@ -14,7 +14,7 @@ use model::{ArchiveBatch, ArchiveOffset, PartitionId, Placement};
 use crate::books::State;
 use crate::books::account_table::AccountTable;
 use crate::stored::StoredState;
-use crate::{Admin, BackupCut, Books, ExecutionDigest, Uploaded, VerifyImage};
+use crate::{Admin, BackupCut, Books, ExecutionDigest, StandbyCut, Uploaded, VerifyImage};
 
 /// One replica's copy of a partition. It reads as its [`Books`].
 #[derive(Debug)]
@@ -23,6 +23,7 @@ pub struct Partition {
     pub(crate) admin: Admin,
     verify_image: Option<Box<VerifyImage>>,
     backup_cut: Option<Box<BackupCut>>,
+    standby_cut: Option<Box<StandbyCut>>,
 }
 
 impl Deref for Partition {
@@ -57,7 +58,7 @@ impl Partition {
     }
 
     fn join(books: Books, admin: Admin) -> Self {
-        Self { books, admin, verify_image: None, backup_cut: None }
+        Self { books, admin, verify_image: None, backup_cut: None, standby_cut: None }
     }
 
     pub fn admin(&self) -> &Admin {

@@ -25,6 +25,17 @@ pub struct BackupCut {
     pub(crate) archive_end: ArchiveOffset,
 }
 
+/// One partition's part of a cut for a standby, which takes several a second.
+///
+/// It leaves out the open holds, which a [`Mirror`](crate::Mirror) derives from the archive. It also leaves out
+/// the runs of the skip links, which are most of the rest, and which a promoted ledger begins anew.
+#[derive(Clone, Debug)]
+pub struct StandbyCut {
+    /// Those of all the requests that its epoch has logged.
+    pub tags: Vec<CutTag>,
+    pub state: BackupCut,
+}
+
 impl BackupCut {
     pub fn partition(&self) -> PartitionId {
         self.state.id
@@ -58,6 +69,10 @@ impl BackupCut {
 
     pub fn archive_digest(&self) -> ArchiveDigest {
         self.state.archive_digest
+    }
+
+    pub fn digest(&self) -> crate::ExecutionDigest {
+        self.state.digest
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

@@ -80,6 +80,9 @@ impl ExecutionStage {
             Input::Abandon(calls) => self.abandon(calls),
             Input::Reconnected(peer) => self.gateway.reconnected(peer, &self.outbox),
             Input::Cut(tag) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Cut(tag)),
+            Input::StandbyCut(tag) => {
+                self.outbox.log(AuditLog::ADMIN_PARTITION, Command::StandbyCut(tag))
+            }
             Input::Verify(id) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Verify(id)),
             Input::Upgrade(to) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Upgrade(to)),
             Input::Disk(done) => self.disk_done(done),

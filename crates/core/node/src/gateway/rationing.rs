@@ -61,6 +61,7 @@ impl Growth {
             | Command::Mandate(_)
             | Command::Verify(_)
             | Command::Cut(_)
+            | Command::StandbyCut(_)
             | Command::Upgrade(_)
             | Command::Expire(_)
             | Command::Uploaded(_)

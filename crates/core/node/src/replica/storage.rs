@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use ledger::{
     ArchiveBatch, ArchiveOffset, BackupCut, CheckpointImage, Entry, Epoch, EpochEnd, FeedRequest,
-    FeedScan, Partition, Scan, VerifyImage, Watermark,
+    FeedScan, Partition, Scan, StandbyCut, VerifyImage, Watermark,
 };
 use replication::Applied;
 
@@ -99,6 +99,7 @@ enum Output {
     Scan(WaitingScan),
     VerifyImage(Box<VerifyImage>),
     BackupCut(Box<BackupCut>),
+    StandbyCut(Box<StandbyCut>),
     Watermark(Watermark),
 }
 
@@ -262,6 +263,7 @@ impl Replica {
             has_risen.then(|| Output::Watermark(ledger.watermark().clone())),
             ledger.take_verify_image().map(Output::VerifyImage),
             ledger.take_backup_cut().map(Output::BackupCut),
+            ledger.take_standby_cut().map(Output::StandbyCut),
         ];
         images.into_iter().flatten().for_each(|image| self.push_after_records(image));
         if let Checkpoint::AwaitsExecution(epoch, applied) = &self.storage.checkpoint
@@ -356,6 +358,7 @@ impl Replica {
                 Output::Scan(scan) => outbox.scans.push(scan),
                 Output::VerifyImage(image) => outbox.effects.push(Effect::VerifyImage(image)),
                 Output::BackupCut(cut) => storage.backup_cut = Some(cut.into()),
+                Output::StandbyCut(cut) => outbox.effects.push(Effect::StandbyCut(cut)),
                 Output::Watermark(watermark) => storage.stable_watermark = watermark,
             }
         }

@@ -16,6 +16,7 @@ use config::{Cluster, Node, Presence};
 use lab::{Lab, Target};
 use ledger::Rules;
 use recovery::{Folder, Folders, Step};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use server::{Service, Survivor};
 
@@ -159,7 +160,7 @@ fn in_lab(lab: &Lab, cluster: &Cluster, node: &Node, step: &Step) -> Result<Fold
         .perform(step)
 }
 
-struct LabProcess<'a>(&'a Lab, Target);
+pub struct LabProcess<'a>(pub &'a Lab, pub Target);
 
 impl Service for LabProcess<'_> {
     fn stop(&self) -> Result<()> {
@@ -172,19 +173,29 @@ impl Service for LabProcess<'_> {
 }
 
 fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {
-    let host = node.api.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
-    let line = shell.replace("{name}", &node.name).replace("{host}", host)
-        + " meridian recover-step --json";
     let (name, release) = (node.name.clone(), release());
     let (since, authority) = (node.since, authority(cluster)?);
     let request =
         Request { release, rules: Rules::NEWEST.get(), name, since, authority, step: step.clone() };
+    call_through_shell(shell, node, "recover-step", &request)
+}
+
+/// Runs `meridian COMMAND` on the machine, gives it the request on standard input, and returns its answer.
+pub fn call_through_shell<T: DeserializeOwned>(
+    shell: &str,
+    node: &Node,
+    command: &str,
+    request: &impl Serialize,
+) -> Result<T> {
+    let host = node.api.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+    let line = shell.replace("{name}", &node.name).replace("{host}", host)
+        + &format!(" meridian {command} --json");
     let mut command = Command::new("sh");
     command.args(["-c", &line]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().with_context(|| format!("cannot run `{line}`"))?;
     // Ignore a write error. If the remote command fails before it reads the request, its own
     // message is more useful than a broken pipe.
-    let _ = child.stdin.take().expect("it is piped").write_all(&serde_json::to_vec(&request)?);
+    let _ = child.stdin.take().expect("it is piped").write_all(&serde_json::to_vec(request)?);
     let output = child.wait_with_output()?;
     // A login script may print lines of its own first.
     let answer =
@@ -203,7 +214,7 @@ fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Re
 }
 
 /// Two programs with one version number may still read a data directory differently.
-fn release() -> String {
+pub fn release() -> String {
     format!("{} for data format {}", service::RELEASE, store::FORMAT)
 }
 
@@ -228,10 +239,10 @@ pub fn authority(cluster: &Cluster) -> Result<String> {
 pub struct StepArgs {
     /// The cluster file with which this machine's node starts
     #[arg(long, env = "MERIDIAN_NODE_CLUSTER", default_value = "/etc/meridian/cluster.json")]
-    cluster: PathBuf,
+    pub cluster: PathBuf,
     /// This machine's data directory
     #[arg(long, env = "MERIDIAN_NODE_DATA", default_value = "/var/lib/meridian")]
-    data: PathBuf,
+    pub data: PathBuf,
     /// The program that is run as `PROGRAM stop meridian` and `PROGRAM start meridian`
     #[arg(long, env = "MERIDIAN_NODE_SYSTEMCTL", default_value = "systemctl")]
     systemctl: PathBuf,

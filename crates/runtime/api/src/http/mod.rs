@@ -99,6 +99,12 @@ impl Shared {
         let stamp = session.stamp();
         let hour = stamp.at_ms / 3_600_000;
         let note = config::note(kind, format!("{} {hour} {key}", stamp.by), stamp, what.into());
+        self.keep_note(note).await
+    }
+
+    /// Saves the note, unless that has been done in this hour. The audit log takes each ID once.
+    async fn keep_note(&self, note: ledger::Note) -> Result<AdminOpId, Problem> {
+        let hour = note.attribution.at_unix_ms / 3_600_000;
         let (id, mut noted) = (note.id, self.noted.lock().await);
         if noted.0 != hour {
             *noted = (hour, BTreeSet::new());

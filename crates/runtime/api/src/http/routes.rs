@@ -138,6 +138,12 @@ pub(super) fn all() -> Vec<Route> {
             .types::<backup::RangeParameters, ()>(),
         post("/v1/standby/reports", ReportStandby, standby::report)
             .types::<StandbyReport, PolicyToSave>(),
+        post("/v1/standby/cuts", FollowAsStandby, standby::make_cut)
+            .types::<(), standby::CutEpoch>(),
+        get("/v1/standby/partitions/{partition}/snapshot", FollowAsStandby, standby::snapshot)
+            .types::<standby::CutEpoch, ()>(),
+        get("/v1/standby/partitions/{partition}/records", FollowAsStandby, standby::records)
+            .types::<backup::RangeParameters, ()>(),
         get("/v1/certificates", ReadCertificates, certificates::sightings).types::<(), Sightings>(),
         get("/console/views", ViewConsole, console::views).types::<(), console::ConsoleViews>(),
         get("/v1/status", ReadStatus, super::show_status).types::<(), Status>(),

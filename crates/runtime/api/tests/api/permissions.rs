@@ -164,6 +164,7 @@ pub fn target(path: &str) -> String {
         ("{cutoff}", "latest"),
         ("{partition}", "999"),
         ("/records", "/records?from=0&to=1"),
+        ("standby/partitions/999/snapshot", "standby/partitions/999/snapshot?epoch=1"),
     ];
     values.into_iter().fold(path.to_owned(), |path, (name, value)| path.replace(name, value))
 }
@@ -187,6 +188,7 @@ pub fn body(path: &str) -> Value {
         _ if path.ends_with("/verdict") => json!({ "run": 1, "sound": true }),
         "/v1/upgrade" => json!({ "rules": 255 }),
         "/v1/backup/cuts" | "/v1/backup/finished" => json!({ "tag": "1" }),
+        "/v1/standby/cuts" => json!({}),
         "/v1/standby/reports" => json!({ "standby": ID, "machine": "a1" }),
         "/v1/machines" => json!({ "action": "remove", "name": "a3", "since": 0 }),
         "/v1/policy" => json!({ "limits": { "8": { "reads_per_s": 1 } } }),

@@ -425,6 +425,7 @@ fn p2_p3_p4_p6_every_replica_answers_as_a_naive_ledger_does() {
         let mut cluster = Cluster::run(seed, Traffic { is_hostile: false, has_payments: false });
         cluster.check_double_entry();
         cluster.compare_with_naive_ledger();
+        cluster.check_standby();
         cluster
     });
     let expected = [
@@ -459,8 +460,9 @@ fn p2_p3_p4_p6_every_replica_answers_as_a_naive_ledger_does() {
 #[test]
 fn no_command_makes_a_replica_panic_diverge_or_create_money() {
     for_each_seed(|seed| {
-        let cluster = Cluster::run(seed, Traffic { is_hostile: true, has_payments: false });
+        let mut cluster = Cluster::run(seed, Traffic { is_hostile: true, has_payments: false });
         cluster.check_double_entry();
+        cluster.check_standby();
         cluster
     });
 }
@@ -473,6 +475,7 @@ fn p8_to_p13_every_replica_decides_payments_as_a_naive_ledger_does_also_after_a_
         cluster.compare_with_naive_ledger();
         cluster.verify();
         cluster.check_backups();
+        cluster.check_standby();
         cluster
     });
     let refused = ["Declined(AccountBlocked)", "Declined(AccountClosed)", "Declined(Overflow)"];

@@ -1,11 +1,13 @@
 //! What a disaster recovery, a backup and a verification do with a random run.
 
-use meridian_ledger::{ArchiveOffset, BackupCut, Epoch, Legs, Rebuild, VerifyImage};
+use meridian_ledger::{
+    ArchiveOffset, BackupCut, Command, CutTag, Epoch, Legs, Mirror, Rebuild, VerifyImage,
+};
 use rand::Rng;
 
 use super::{Cluster, EpochEnd, Node, REPLICAS};
 use crate::proofs::{encode, prove};
-use crate::replica::Replica;
+use crate::replica::{Replica, reload};
 
 impl Cluster {
     /// Has the last epochs executed again. One log loses some of their commands, as if a deposed
@@ -52,6 +54,28 @@ impl Cluster {
             if restored.accounts.iter().any(|&(_, held)| held > 0) {
                 self.seen.insert("restored hold".into());
             }
+        }
+    }
+
+    /// A standby must find nothing wrong with the run, and derive the holds by itself.
+    pub(super) fn check_standby(&mut self) {
+        self.append(0, self.latest().next(), 0);
+        self.groups[0].log.last_mut().unwrap().commands.push(Command::StandbyCut(CutTag(0)));
+        self.drain();
+        let mut mirrors = Vec::new();
+        for group in &mut self.groups {
+            let replica = &mut group.nodes[0].replica;
+            let cut = replica.executor.partition_mut().take_standby_cut().unwrap().state;
+            let mut mirror = Mirror::new(cut.partition(), self.placement);
+            mirror.read(&archive_below(replica, cut.archive_end())).unwrap();
+            mirror.reach(cut).unwrap();
+            mirrors.push(mirror);
+        }
+        Mirror::check_together(&mirrors).unwrap();
+        for (image, group) in Mirror::images(&mut mirrors).unwrap().into_iter().zip(&self.groups) {
+            let mut promoted = Replica::new(reload(image.complete()));
+            let epoch = promoted.partition().epoch().0 as usize;
+            assert_eq!(EpochEnd::take(&mut promoted).accounts, group.history[epoch].accounts);
         }
     }
 }

@@ -1,0 +1,297 @@
+//! Makes a standby the ledger.
+//!
+//! Every machine is stopped, and the newest sound cut is chosen. Each machine is then *prepared*: it gets the
+//! few records that it lacks, and writes a node's checkpoints. Until then nothing is decided, and a repeat
+//! begins afresh. The first *conversion* fixes the plan, and a repeat finishes that one.
+//!
+//! Invariant: a machine is converted only to the plan for which it was last prepared, and only after all have
+//! been prepared for it. So two commands that run at once cannot make two ledgers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::thread::sleep;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use config::{Amendment, Certificate, Cluster, Loss, Policy, Predecessor, Stamp};
+use ledger::{ArchiveOffset, Note};
+use serde::{Deserialize, Serialize};
+use service::StandbyPosition;
+use uuid::Uuid;
+
+use super::books::side_by_side;
+use super::{Found, Halt, Step};
+use crate::Progress;
+use crate::old_nodes::{Address, ensure_stopped};
+use crate::restore::range_of_former_nodes;
+
+/// A machine that lacks more than this is left to copy from its peers, once the ledger serves.
+const EXTENSION_LEN_MAX: u64 = 64 << 20;
+/// A standby whose ledger serves gets a new cut well within this time.
+const NEW_CUT_WITHIN: Duration = Duration::from_millis(800);
+
+/// All that the machines must agree on.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Plan {
+    pub standby: Uuid,
+    /// The new ledger's ID.
+    pub ledger: Uuid,
+    pub predecessor: Predecessor,
+    lost_ledger: Option<Uuid>,
+    /// The cut from which the new ledger goes on.
+    pub position: StandbyPosition,
+    pub(super) keeps_two_person: bool,
+    pub(super) policy: Policy,
+    stamp: Stamp,
+}
+
+impl Plan {
+    pub(super) fn applied_to(&self, standby: &Cluster) -> Cluster {
+        let mut cluster = standby.clone();
+        cluster.promote(self.ledger, self.predecessor, self.lost_ledger);
+        cluster
+    }
+
+    pub(super) fn note(&self) -> Note {
+        let Predecessor { ledger: old, loss } = self.predecessor;
+        let what = format!("promote the standby of ledger {old} as {}; {loss}", self.ledger);
+        config::note("promote", self.ledger, self.stamp, what)
+    }
+}
+
+/// The cut that a promotion would begin from.
+pub struct Candidate {
+    pub machine: String,
+    pub position: StandbyPosition,
+    pub loss: Loss,
+}
+
+/// The machines of a standby that a command reaches, as they were after its last step on each.
+pub struct Machines<'a> {
+    cluster: &'a Cluster,
+    perform: &'a (dyn Fn(&str, &Step) -> Result<Found> + Sync),
+    pub found: BTreeMap<String, Found>,
+    /// The machines whose data a step has shown to be of no use.
+    pub damaged: BTreeMap<String, String>,
+}
+
+impl<'a> Machines<'a> {
+    /// Fails unless `perform` reaches each of the named machines.
+    pub fn inspect(
+        cluster: &'a Cluster,
+        names: &[String],
+        perform: &'a (dyn Fn(&str, &Step) -> Result<Found> + Sync),
+    ) -> Result<Self> {
+        let found = names.iter().map(|name| (name.clone(), Found::default())).collect();
+        let mut machines = Self { cluster, perform, found, damaged: BTreeMap::new() };
+        machines.on_all(&Step::Inspect).map(|()| machines)
+    }
+
+    fn on_all(&mut self, step: &Step) -> Result<()> {
+        self.on(|_| true, |_| step.clone())
+    }
+
+    fn on(
+        &mut self,
+        is_meant: impl Fn(&Found) -> bool,
+        step: impl Fn(&Found) -> Step,
+    ) -> Result<()> {
+        let meant = self.found.iter().filter(|(_, found)| is_meant(found));
+        let perform = |(name, step): (&String, Step)| {
+            let found = (self.perform)(name, &step).with_context(|| format!("on {name}"))?;
+            Ok((name.clone(), found))
+        };
+        for (name, found) in side_by_side(meant.map(|(name, found)| (name, step(found))), perform)?
+        {
+            self.damaged.extend(found.damage.clone().map(|damage| (name.clone(), damage)));
+            self.found.insert(name, found);
+        }
+        Ok(())
+    }
+
+    /// The plan of an earlier run that has converted a machine, and so cannot be withdrawn.
+    pub fn fixed_plan(&self) -> Option<Plan> {
+        let converted = self.found.values().filter(|found| found.is_converted);
+        converted.filter_map(|found| Some(found.prepared.clone()?.plan)).next()
+    }
+
+    fn follows(&self) -> Result<&config::Follows> {
+        self.cluster.follows.as_ref().context("this standby has been promoted already")
+    }
+
+    /// The old ledger, with the latest addresses that any machine knows.
+    pub fn ledger(&self) -> Result<Cluster> {
+        let listed = &self.follows()?.ledger;
+        let learned = self.found.values().filter_map(|found| found.followed.as_ref());
+        let latest = learned.map(|followed| &followed.ledger).chain([listed]);
+        Ok(self
+            .cluster
+            .followed(latest.max_by_key(|ledger| ledger.topology_version).unwrap_or(listed)))
+    }
+
+    pub fn candidate(&self) -> Result<Candidate> {
+        let sound = self.found.iter().filter(|(name, _)| !self.damaged.contains_key(*name));
+        let with_cut = sound.filter_map(|(name, found)| Some((name, found.position.clone()?)));
+        let Some((machine, position)) = with_cut.max_by_key(|(_, position)| position.epoch) else {
+            let damage = self.damaged.iter().map(|(name, damage)| format!("\n  {name}: {damage}"));
+            bail!(
+                "no machine of the standby has a sound cut, so restore a backup{}",
+                String::from_iter(damage)
+            );
+        };
+        let mut learned = self.found.values().filter_map(|found| found.followed.as_ref());
+        let loss = match learned.any(|followed| followed.has_lost_history) {
+            true => Loss::Unknown,
+            false => Loss::since(UNIX_EPOCH + Duration::from_millis(position.time.0)),
+        };
+        Ok(Candidate { machine: machine.clone(), position, loss })
+    }
+
+    /// Fails if anything shows that the old ledger runs. Both would then pay out the same money.
+    ///
+    /// A dead region and one that is cut off look alike, so `stopped` must name each of its data nodes too.
+    pub fn ensure_ledger_has_stopped(&mut self, stopped: &[String]) -> Result<()> {
+        let ledger = self.ledger()?;
+        let is_data = |address: &Address| ledger.data_nodes().any(|node| node.name == address.name);
+        let addresses = BTreeSet::from_iter(Address::all(&ledger).filter(is_data));
+        let authority = fs_err::read_to_string(&ledger.ca)?;
+        ensure_stopped(&authority, &addresses, stopped, ", or move with --planned")?;
+        let unnamed = ledger.data_nodes().map(|node| &*node.name);
+        let unnamed = Vec::from_iter(unnamed.filter(|&name| stopped.iter().all(|it| it != name)));
+        ensure!(
+            unnamed.is_empty(),
+            "the old ledger may only be cut off from here ({}), and the same money could then be spent in \
+             both. Make sure that those nodes are stopped for good, and name them with --stopped",
+            unnamed.join(", ")
+        );
+        // This host may be cut off from a ledger that the standby still reaches. One last round may be ending.
+        for _ in 0..2 {
+            let before = self.candidate()?.position.epoch;
+            sleep(NEW_CUT_WITHIN);
+            self.on_all(&Step::Inspect)?;
+            if self.candidate()?.position.epoch <= before {
+                return Ok(());
+            }
+        }
+        bail!(
+            "the old ledger has not stopped, for the standby still gets its cuts; stop it for good, or move with --planned"
+        )
+    }
+
+    /// Stops the machines, and prepares them for the newest cut that proves sound. `loss_of` is given each cut
+    /// that is tried, and returns the loss to announce, or refuses.
+    pub fn prepare(
+        &mut self,
+        stamp: Stamp,
+        loss_of: impl Fn(&Candidate) -> Result<Loss>,
+        progress: Progress,
+    ) -> Result<Plan> {
+        progress("stopping the standby");
+        self.on_all(&Step::Stop)?;
+        loop {
+            let candidate = self.candidate()?;
+            let plan = self.plan(&candidate, loss_of(&candidate)?, stamp)?;
+            let Some(extension) = self.read_from(&candidate)? else { continue };
+            progress("checking the books, and writing the nodes' checkpoints");
+            let step = |found: &Found| {
+                let needs_it = lacking(found, &candidate.position).is_some();
+                Step::Prepare(plan.clone().into(), extension.clone().filter(|_| needs_it))
+            };
+            self.on(|_| true, step)?;
+            if self.found.values().any(is_filled) {
+                return Ok(plan);
+            }
+            self.damaged.entry(candidate.machine).or_insert("its cut has changed".into());
+        }
+    }
+
+    /// What the machines that are a little behind lack, if there are any. Returns `None` if it cannot be read.
+    fn read_from(
+        &mut self,
+        Candidate { machine, position, .. }: &Candidate,
+    ) -> Result<Option<Option<super::step::Extension>>> {
+        let starts = self.found.values().filter_map(|found| lacking(found, position));
+        let earliest = |one: Vec<_>, other| {
+            one.into_iter().zip(other).map(|(one, other)| ArchiveOffset::min(one, other)).collect()
+        };
+        let Some(from) = starts.reduce(earliest) else { return Ok(Some(None)) };
+        let read =
+            (self.perform)(machine, &Step::Read(from)).with_context(|| format!("on {machine}"))?;
+        if read.extension.is_none() {
+            self.damaged.insert(machine.clone(), read.damage.unwrap_or("it cannot be read".into()));
+        }
+        Ok(read.extension.map(Some))
+    }
+
+    fn plan(&self, candidate: &Candidate, loss: Loss, stamp: Stamp) -> Result<Plan> {
+        let (old, mut policy) = (self.ledger()?.id, Policy::default());
+        let (mut latest, mut lost_ledger) = (old, None);
+        for found in self.found.values() {
+            found.policy.iter().for_each(|saved| policy.merge(saved.clone()));
+            lost_ledger =
+                lost_ledger.max(found.followed.as_ref().and_then(|followed| followed.lost_ledger));
+            if let Some(Halt::Replaced(successor)) = found.halt {
+                latest = latest.max(successor);
+            }
+        }
+        let mut policy = policy.for_successor();
+        self.cluster.repeat_revocations(&mut policy, stamp)?;
+        let own = Certificate::load(&self.follows()?.credentials.cert)?.serial;
+        let revoke = range_of_former_nodes(self.cluster)?.into_iter().chain([own]).collect();
+        policy.amend(Amendment { revoke, ..Amendment::default() }, stamp);
+        Ok(Plan {
+            standby: self.cluster.id,
+            // Clients may know a successor of the old ledger, and take the greatest ID for the true one.
+            ledger: config::new_ledger_id(Some(latest.max(self.cluster.id))),
+            predecessor: Predecessor { ledger: old, loss },
+            lost_ledger: if loss == Loss::Nothing { lost_ledger } else { Some(latest) },
+            position: candidate.position.clone(),
+            keeps_two_person: self.cluster.keeps_two_person,
+            policy,
+            stamp,
+        })
+    }
+
+    /// Converts and starts the machines, and returns the new ledger's cluster file, which it has saved.
+    pub fn finish(&mut self, plan: &Plan, progress: Progress) -> Result<Cluster> {
+        let is_prepared =
+            |found: &Found| found.prepared.as_ref().is_some_and(|it| it.plan.ledger == plan.ledger);
+        self.on(
+            |found| !found.is_converted && !is_prepared(found),
+            |_| Step::Prepare(plan.clone().into(), None),
+        )?;
+        progress("converting the machines");
+        // If this is interrupted, the machines that have fixed the plan must be those that have its cut.
+        let convert = |_: &Found| Step::Convert(plan.clone().into());
+        self.on(is_filled, convert)?;
+        self.on(|found| !is_filled(found), convert)?;
+        let mut cluster = self.cluster.clone();
+        let lock = cluster.lock_and_reload()?;
+        let cluster = plan.applied_to(&cluster);
+        cluster.save()?;
+        drop(lock);
+        progress("starting the nodes");
+        self.on_all(&Step::Start).map(|()| cluster)
+    }
+
+    /// The names of the machines whose nodes start with the whole ledger.
+    pub fn filled(&self) -> Vec<&str> {
+        self.found
+            .iter()
+            .filter(|(_, found)| is_filled(found))
+            .map(|(name, _)| name.as_str())
+            .collect()
+    }
+}
+
+fn is_filled(found: &Found) -> bool {
+    found.prepared.as_ref().is_some_and(|prepared| prepared.is_filled)
+}
+
+/// Where the machine's archives end, if it is a little behind `wanted`.
+fn lacking(found: &Found, wanted: &StandbyPosition) -> Option<Vec<ArchiveOffset>> {
+    let own = found.position.as_ref().filter(|own| own.epoch < wanted.epoch)?;
+    let pairs = own.partitions.iter().zip(&wanted.partitions);
+    let gaps = pairs.map(|(own, wanted)| wanted.archive_end.0.checked_sub(own.archive_end.0));
+    let is_near = gaps.sum::<Option<u64>>()? <= EXTENSION_LEN_MAX;
+    is_near.then(|| own.partitions.iter().map(|partition| partition.archive_end).collect())
+}

@@ -1,0 +1,247 @@
+//! Tests a standby in a far region: following, stopping, and its promotion, with operators' mistakes.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+use service::Caller;
+
+use crate::backups::{ELSEWHERE, TAKE, three_banks};
+use crate::harness::{TestDir, https, member, until};
+use crate::recovery::contents;
+
+const NEAR: &str = "--cluster lab.json";
+const FAR: &str = "--cluster standby/lab.json";
+const PROMOTE: &str = "standby promote --cluster standby/lab.json --stopped a,b --yes";
+const FOLLOWERS: [&str; 3] = ["a1", "a2", "a3"];
+
+fn id(number: u64) -> String {
+    format!("00000000-0000-4000-8000-{number:012}")
+}
+
+/// Member 7 has 100 in account 1, and member 8 has account 2.
+struct Regions(TestDir);
+
+impl Regions {
+    fn new() -> Self {
+        let dir = three_banks();
+        dir.succeed("lab up --dir . --standby");
+        Self(dir)
+    }
+
+    fn far(&self) -> config::Cluster {
+        self.0.lab().standby().unwrap().cluster().unwrap()
+    }
+
+    fn data(&self, machine: &str) -> PathBuf {
+        self.far().node(machine).unwrap().data.clone()
+    }
+
+    fn pay(&self, region: &str, number: u64) -> Value {
+        let ledger = if region == FAR { self.far().id } else { self.0.cluster().id };
+        let terms = format!("--id {} --member 7 --reconciled {ledger}", id(number));
+        self.0.succeed(&format!(
+            "transfer --debit 1 --credit 2 --amount {number} {terms} {region} --timeout 60"
+        ))
+    }
+
+    fn catch_up(&self) {
+        self.0.lab().await_standby().unwrap();
+    }
+
+    fn machine(&self, name: &str) -> Value {
+        let status = self.0.spawn(&format!("standby status {FAR}")).finish().1;
+        status["machines"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|row| row["name"] == name)
+            .unwrap()
+            .clone()
+    }
+
+    fn await_stop(&self, reason: &str) {
+        let has_stopped =
+            |name| self.machine(name)["why"].as_str().is_some_and(|why| why.contains(reason));
+        until(|| FOLLOWERS.into_iter().all(has_stopped));
+    }
+
+    fn cuts(&self) -> [Vec<u8>; 3] {
+        FOLLOWERS.map(|name| fs::read(self.data(name).join("standby/cut")).unwrap())
+    }
+
+    /// Changes a byte early in each of the machine's archives.
+    fn damage(&self, machine: &str) {
+        for file in contents(&self.data(machine).join("archive")).into_keys() {
+            if file.extension().is_some_and(|extension| extension == "segment") {
+                let mut bytes = fs::read(&file).unwrap();
+                bytes.get_mut(9).into_iter().for_each(|byte| *byte ^= 1);
+                fs::write(file, bytes).unwrap();
+            }
+        }
+    }
+
+    /// Waits until both far sites serve, and has every replica prove its books.
+    fn assert_promoted_with(&self, balance: &str) {
+        until(|| self.0.spawn(&format!("status {FAR}")).finish().1["mode"] == "normal");
+        assert_eq!(self.0.succeed(&format!("balance 1 {FAR} --timeout 60"))["balance"], balance);
+        assert_eq!(self.0.succeed(&format!("verify --wait 60 {FAR}"))["verdict"], "sound");
+    }
+}
+
+#[test]
+fn a_promoted_standby_has_the_answers_the_open_holds_and_the_policy() {
+    let regions = Regions::new();
+    let dir = &regions.0;
+    let audit = |region| {
+        dir.succeed(&format!("audit {region} --timeout 60"))["entries"].as_array().unwrap().clone()
+    };
+    let count = |region, action: &str| {
+        audit(region).iter().filter(|entry| entry["action"] == action).count()
+    };
+    let first = regions.pay(NEAR, 1);
+    let hold =
+        json!({ "id": id(50), "debit": "1", "credit": "2", "amount": "50", "hold_seconds": 3600 });
+    let held = https(&dir.cluster(), member(7), "a1", "POST /v1/transfers", &hold).unwrap().1;
+    assert_eq!(held["outcome"], "held");
+    dir.succeed(&format!("certs revoke --member 9 {NEAR}"));
+    until(|| count(NEAR, "revoke") == 2);
+    regions.catch_up();
+    let audited = audit(NEAR);
+
+    dir.succeed("lab kill standby --dir .");
+    assert_eq!(dir.spawn(&format!("standby status {FAR}")).finish().0, Some(1));
+    regions.pay(NEAR, 2);
+    dir.succeed("lab start standby --dir .");
+    regions.catch_up();
+    assert_eq!(audit(NEAR), audited, "following must not add to the audit log");
+    dir.succeed(TAKE);
+
+    dir.refuse(PROMOTE, "still answers");
+    regions.catch_up();
+    dir.succeed("lab wipe all --dir .");
+    dir.refuse(&format!("standby promote {FAR} --stopped a --yes"), "(b1, b2, b3)");
+    let cuts = regions.cuts();
+    let foreseen = dir.succeed(&PROMOTE.replace("--yes", "--dry-run"));
+    assert_eq!(dir.spawn(&PROMOTE.replace("--yes", "")).finish().0, Some(1));
+    assert_eq!((regions.cuts(), &regions.machine("a1")["state"]), (cuts, &json!("following")));
+
+    let promoted = dir.succeed(PROMOTE);
+    assert_eq!((&promoted["loss"], &promoted["filled"]), (&foreseen["loss"], &json!(FOLLOWERS)));
+    assert_eq!(dir.succeed(PROMOTE)["id"], promoted["id"], "a repeat makes no second ledger");
+    regions.assert_promoted_with("97");
+    let again = regions.pay(FAR, 1);
+    assert_eq!((&again["replayed"], &again["time"]), (&json!(true), &first["time"]));
+    assert!(audit(FAR).starts_with(&audited));
+    until(|| count(FAR, "promote") == 1);
+    dir.succeed(&format!(
+        "post {} --member 8 --reconciled {} {FAR} --timeout 60",
+        id(50),
+        regions.far().id
+    ));
+    assert_eq!(dir.succeed(&format!("balance 2 {FAR}"))["balance"], "53");
+    let refusal = https(&regions.far(), member(9), "b1", "GET /livez", &Value::Null).unwrap().1;
+    assert_eq!(refusal["reason"], "certificate_revoked");
+}
+
+#[test]
+fn a_false_stopped_is_refused_while_the_standby_still_hears_the_ledger() {
+    let regions = Regions::new();
+    // The operator's host then calls ports at which nothing listens, as if it were cut off.
+    let far = regions.far();
+    let mut file: Value = serde_json::from_slice(&fs::read(&far.file).unwrap()).unwrap();
+    for node in file["follows"]["ledger"]["nodes"].as_array_mut().unwrap() {
+        node["api"] = json!(far.node("b1").unwrap().api);
+    }
+    fs::write(&far.file, file.to_string()).unwrap();
+    regions.0.refuse(PROMOTE, "still gets its cuts");
+    regions.catch_up();
+}
+
+#[test]
+fn a_machine_that_is_behind_empty_or_damaged_costs_a_promotion_nothing() {
+    let regions = Regions::new();
+    let dir = &regions.0;
+    let faults = [
+        ("wipe standby", "start standby"),
+        ("cut all:standby", "heal"),
+        ("pause standby", "resume standby"),
+    ];
+    for (amount, (fault, repair)) in (10..).zip(faults) {
+        dir.succeed(&format!("lab {fault} --dir ."));
+        regions.pay(NEAR, amount);
+        dir.succeed(&format!("lab {repair} --dir ."));
+        regions.catch_up();
+    }
+    dir.succeed("lab kill a2 --dir standby");
+    regions.pay(NEAR, 1);
+    dir.succeed("lab start a2 --dir standby");
+    regions.catch_up();
+    dir.succeed("lab kill a1 --dir standby");
+    regions.pay(NEAR, 2);
+    let time = regions.pay(NEAR, 3)["time"].clone();
+    until(|| {
+        ["a2", "a3"].iter().all(|name| regions.machine(name)["cut_time"].as_str() > time.as_str())
+    });
+    dir.succeed("lab wipe all --dir .");
+    dir.succeed("lab kill standby --dir .");
+
+    FOLLOWERS.into_iter().for_each(|name| regions.damage(name));
+    let cuts = regions.cuts();
+    dir.refuse(PROMOTE, "damaged");
+    assert_eq!(regions.cuts(), cuts);
+    // The same change mends them.
+    ["a1", "a3"].into_iter().for_each(|name| regions.damage(name));
+    // The damaged machine's cut may be a round later than the others.
+    let promoted = dir.succeed(&format!("{PROMOTE} --without a2"));
+    assert_eq!(promoted["filled"], json!(["a1", "a3"]));
+    assert_eq!(dir.succeed(PROMOTE)["id"], promoted["id"]);
+    regions.assert_promoted_with("61");
+}
+
+#[test]
+fn a_standby_whose_ledger_is_restored_stops_and_keeps_its_data() {
+    let regions = Regions::new();
+    let dir = &regions.0;
+    dir.succeed(TAKE);
+    regions.pay(NEAR, 4);
+    regions.catch_up();
+    dir.succeed("lab wipe all --dir .");
+    dir.succeed("lab restore --from backups --dir .");
+    dir.succeed("lab start standby --dir .");
+    regions.await_stop("has been replaced");
+    let cuts = regions.cuts();
+    dir.succeed("lab kill standby --dir .");
+    dir.succeed("lab start standby --dir .");
+    regions.await_stop("has been replaced");
+    dir.refuse(PROMOTE, "still answers");
+
+    dir.succeed(&format!("standby init --of lab.json {ELSEWHERE}"));
+    dir.succeed("lab kill standby --dir .");
+    let data = regions.data("a1");
+    dir.refuse(
+        &format!("standby --cluster new/cluster.json --name a1 --data {}", data.display()),
+        "Keep it",
+    );
+    assert_eq!(regions.cuts(), cuts);
+
+    dir.succeed("lab wipe all --dir .");
+    dir.succeed(PROMOTE);
+    regions.assert_promoted_with("96");
+}
+
+#[test]
+fn a_standby_that_is_given_up_stops() {
+    let regions = Regions::new();
+    let dir = &regions.0;
+    dir.refuse(&format!("standby remove {FAR}"), "the ledger's cluster file");
+    dir.refuse(&format!("standby status {NEAR}"), "not a standby's");
+    dir.succeed(&format!("standby remove {NEAR}"));
+    regions.await_stop("given it up");
+    let policy = https(&dir.cluster(), Caller::Operator, "b3", "GET /v1/policy", &Value::Null);
+    assert_ne!(policy.unwrap().1["standby"], Value::Null);
+    dir.succeed("lab kill standby --dir .");
+    dir.succeed("lab kill all --dir .");
+    dir.succeed("lab start all --dir .");
+    regions.pay(NEAR, 1);
+}
