@@ -532,6 +532,25 @@ tests:
               runbook: docs/runbook.md#meridiansitetooweak
       - {eval_time: 10m, alertname: MeridianSiteTooWeak}
 
+  - name: a machine that is cut from its neighbours is told from one that is dead
+    interval: 1m
+    input_series:
+      - {series: 'meridian_peer_up{node="a2", site="a", peer="a1", peer_site="a"}', values: 0x10}
+      - {series: 'meridian_peer_up{node="a2", site="a", peer="a3", peer_site="a"}', values: 1x10}
+      - {series: 'meridian_peer_up{node="b1", site="b", peer="a1", peer_site="a"}', values: 1x5 0x4}
+      - {series: 'meridian_peer_up{node="b1", site="b", peer="a3", peer_site="a"}', values: 1x10}
+      - {series: 'meridian_peer_up{node="b1", site="b", peer="b2", peer_site="b"}', values: 1x10}
+      - {series: 'meridian_peer_up{node="a2", site="a", peer="b2", peer_site="b"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MeridianLinkCut
+        exp_alerts:
+          - exp_labels: {severity: ticket, site: a}
+            exp_annotations:
+              summary: Running machines of site a do not reach each other.
+              runbook: docs/runbook.md#meridianlinkcut
+      - {eval_time: 10m, alertname: MeridianLinkCut}
+
   - name: a witness that looks ready at the start of each long write still pages
     interval: 10s
     input_series:

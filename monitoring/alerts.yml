@@ -144,6 +144,19 @@ groups:
           summary: "{{ $labels.node }} does not answer."
           runbook: docs/runbook.md#meridiannodedown
 
+      # The other site's view tells a cut link from a dead machine.
+      - alert: MeridianLinkCut
+        expr: >-
+          min by (site) (
+            (meridian_peer_up{site="a", peer_site="a"} or meridian_peer_up{site="b", peer_site="b"})
+            and on (peer) (meridian_peer_up{site="b", peer_site="a"} or meridian_peer_up{site="a", peer_site="b"}) == 1
+            unless on (node) meridian_mode{mode="unavailable"} == 1) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: Running machines of site {{ $labels.site }} do not reach each other.
+          runbook: docs/runbook.md#meridianlinkcut
+
       - alert: MeridianNodeNotReady
         expr: meridian_ready == 0 or (up{job="meridian"} == 1 unless on (node) meridian_ready)
         for: 15m

@@ -124,7 +124,7 @@ pub struct NodeStatus {
     #[serde(default)]
     pub rejoined: bool,
     /// Whether the node is up, has finished restart recovery, and is caught up in all its
-    /// partitions.
+    /// partitions. The nodes of a site that is rejoining are not ready until it votes again.
     pub ready: bool,
     pub drain_state: DrainState,
     /// Whether it has given up its roles and its clients, because it was far slower than the others.

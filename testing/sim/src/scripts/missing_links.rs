@@ -1,5 +1,5 @@
 //! Scripts in which the replica with the longest log reaches no quorum, and the one that reaches a
-//! quorum needs its vote.
+//! quorum needs its vote. The last ones cut links within a site.
 
 use super::degraded::lose_site_b;
 use super::helpers::{P0, append};
@@ -13,6 +13,8 @@ scripts![
     only_replica_with_a_quorum_has_entries_of_a_deposed_leader,
     only_replica_with_a_quorum_is_below_its_vote_floor,
     only_replica_with_a_quorum_has_missed_a_change_of_voters,
+    voter_is_cut_from_its_neighbours_and_then_the_other_site_dies,
+    any_link_within_a_site_is_cut_and_then_the_other_site_dies,
 ];
 
 /// a2 reaches a quorum, but needs the vote of a1, whose log is longer. a1 no longer leads, so a2
@@ -95,4 +97,30 @@ fn only_replica_with_a_quorum_has_missed_a_change_of_voters(world: &mut World) {
     world.kill(A);
     world.hold(|_| false);
     world.expect_service_at(B3);
+}
+
+/// The voter keeps up with a leader in the other site, so only the cut itself can cost it its vote.
+fn voter_is_cut_from_its_neighbours_and_then_the_other_site_dies(world: &mut World) {
+    let (voter, site, other) =
+        [(A1, A, B), (A2, A, B), (B1, B, A), (B2, B, A)][world.origin.1 as usize % 4];
+    match world.rng.within(0..3) {
+        0 => world.cut(voter, site - voter),
+        1 => world.cut_one_way(voter, site - voter),
+        _ => world.cut_one_way(site - voter, voter),
+    }
+    world.wait(3000..=3100);
+    world.expect_reason(other & (A3 | B3), "links within site");
+    world.kill(other);
+    world.expect_service();
+}
+
+fn any_link_within_a_site_is_cut_and_then_the_other_site_dies(world: &mut World) {
+    let links = [(A1, A2), (A1, A3), (A2, A3), (B1, B2), (B1, B3), (B2, B3)];
+    let (one, neighbour) = links[world.origin.1 as usize % 6];
+    let other = if A.has(one.id()) { B } else { A };
+    world.cut(one, neighbour);
+    world.wait(3000..=3100);
+    world.expect_reason(other & (A3 | B3), "links within site");
+    world.kill(other);
+    world.expect_service();
 }

@@ -150,8 +150,8 @@ impl Replica {
         gone && self.opening(cluster).is_some_and(recorded) && tuning.keeps(Rule::Grant)
     }
 
-    /// The usual voters, except that a learner replaces one that is unfit, is drained, or has only
-    /// just come back.
+    /// The usual voters, except that a learner replaces one that is unfit, is cut from its neighbours, is
+    /// drained, or has only just come back.
     fn wanted_voters(&self, cluster: &ClusterView, leader: &Leader, alone: bool) -> NodeSet {
         let (fit, voters) = (self.fit(cluster, leader), self.log_config.voters.all());
         let trusted =
@@ -161,11 +161,14 @@ impl Replica {
         let gone = self.leaver() - leader.listening - fit;
         let successors =
             (gone & voters).iter().flat_map(|node| self.group_config.beside(node).iter()).collect();
+        // Its site could not use such a replica's vote to take over.
+        let apart = self.apart(cluster, leader);
         let drawback = |node| {
             (
                 node != self.me,
                 !fit.has(node),
                 gone.has(node),
+                apart.has(node),
                 self.drain_state(cluster, node),
                 !trusted.has(node),
             )

@@ -141,16 +141,21 @@ impl Replica {
     /// The replicas that may keep up, and yet could not help their site to take over in time. One is about to move,
     /// or reaches this leader and none of its running neighbours, or is the only slow one of its site.
     fn of_no_help(&self, cluster: &ClusterView, leader: &Leader) -> NodeSet {
-        let is_apart = |node| {
-            let neighbours = self.group_config.beside(node) & cluster.peers.fresh();
-            let reached =
-                cluster.status(node, self.group).map_or(neighbours, |it| it.up | it.fresh);
-            !neighbours.is_empty() && (neighbours & reached).is_empty()
-        };
         let caught_up = leader.peers.caught_up();
         let prompt = leader.listening.those(|node| !cluster.is_sidelined(node));
         let slow = (caught_up - prompt).those(|node| prompt.covers(self.group_config.beside(node)));
-        self.leaver() | caught_up.those(is_apart) | slow
+        self.leaver() | self.apart(cluster, leader) | slow
+    }
+
+    /// The replicas that keep up with this leader, and reach none of their running neighbours.
+    pub(super) fn apart(&self, cluster: &ClusterView, leader: &Leader) -> NodeSet {
+        leader.peers.caught_up().those(|node| {
+            let neighbours = self.group_config.beside(node) & cluster.peers.fresh();
+            let reached = cluster
+                .status(node, self.group)
+                .map_or(neighbours, |status| status.up | status.fresh);
+            !neighbours.is_empty() && (neighbours & reached).is_empty()
+        })
     }
 
     /// The entry that excuses a learner which is away or of no help, so that its site can take over without it.

@@ -11,7 +11,11 @@ pub fn slow_parts(cluster: &ClusterView, node: NodeId) -> Vec<Part> {
     let report = cluster.health_of(node);
     let is_out = cluster.is_sidelined(node) || cluster.slow_site() == cluster.site_of(node);
     let matters = is_out || !report.is_catching_up && cluster.has_traffic();
-    report.slow_parts().filter(|_| matters && cluster.peers.alive().has(node)).collect()
+    // Commits that wait for an absent node are not slow, and the status names that node.
+    let can_commit =
+        || cluster.topology().groups().all(|group| cluster.serving_leader(group).is_some());
+    let parts = report.slow_parts().filter(|&part| part != Part::Commits || can_commit());
+    parts.filter(|_| matters && cluster.peers.alive().has(node)).collect()
 }
 
 /// Whether a node that still has roles or clients has a slow part.
