@@ -61,6 +61,7 @@ These ten decisions explain the system, and are best read in this order.
 - [405 Every data node stores that a history was lost](decisions/405-every-node-stores-that-a-history-was-lost.md)
 - [406 Pin the place at which a replica was last heard](decisions/406-pin-the-place-where-a-replica-was-last-heard.md)
 - [407 Ask the hypervisor whether the machine is a copy](decisions/407-ask-the-hypervisor-about-clones.md)
+- [1060 Two operators may vouch for a machine's disk](decisions/1060-operators-vouch-for-the-disks.md)
 
 ### Transfers and reads
 
@@ -872,9 +873,10 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-534](bugs/replication-534-needless-waits-of-wide-quorums.md) | Wide quorums brought six needless waits | Partly fixed |
 | [replication-634](bugs/replication-634-an-excuse-ends-too-soon.md) | A short absence of the witness keeps a site without its learner from taking over | Partly fixed |
 | [replication-660](bugs/replication-660-a-restarted-witness-waited-for-a-dead-voter.md) | With one machine left in a site, a restart of the witness stopped the ledger | Fixed |
-| [replication-900](bugs/replication-900-a-frozen-witness-vouched-for-old-disks.md) | A witness that froze while a site was down vouched for the other site's old disks | Partly fixed |
+| [replication-900](bugs/replication-900-a-frozen-witness-vouched-for-old-disks.md) | A witness that froze while a site was down vouched for the other site's old disks | Fixed |
 | [replication-920](bugs/replication-920-three-frozen-voters-wait-for-a-dead-learner.md) | With one machine dead, freezes of three voters make the ledger wait for it | Open |
 | [replication-956](bugs/replication-956-a-site-dies-beside-a-frozen-witness.md) | The ledger waits for a site that died while the witness was frozen | Open |
+| [replication-1061](bugs/replication-1061-a-voter-cut-from-its-neighbours.md) | A voter that was cut from its neighbours kept its site from taking over | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |

@@ -1,6 +1,6 @@
 # 340: After a full stop, wait for whoever may know more
 
-**Status:** Current. It tightens [146](146-silence-is-no-answer.md) and [194](194-a-long-freeze-still-counts-as-a-crash.md).
+**Status:** Current. It tightens [146](146-silence-is-no-answer.md) and [194](194-a-long-freeze-still-counts-as-a-crash.md). [1060](1060-operators-vouch-for-the-disks.md) has since built the command that it rejected.
 
 ## Problem
 A quorum that has restarted may be on earlier disks. The ledger resumed although a [stopped learner](../bugs/replication-111-the-ledger-resumed-without-its-learners.md), the

@@ -81,7 +81,7 @@ pub use import::{ImportError, ImportSummary, import};
 pub use known_ledger::KnownLedger;
 pub use members::OwnChangeAnswer;
 pub use payments::PaymentAnswer;
-pub use policy::{NoPolicy, NodePolicy, policies};
+pub use policy::{NoPolicy, NodePolicy, policies, vouch};
 pub use proposals::{Proposal, ProposalError, ProposalList, Proposals};
 pub use queries::ReadError;
 pub use series::call_each;

@@ -3,7 +3,7 @@
 //! Sending an amendment to one node would be enough, because nodes spread the policy by gossip.
 //! Sending it to each node confirms that each has saved it to disk.
 
-use config::{Amendment, Cluster, Policy, Serial, Site};
+use config::{Amendment, Cluster, Policy, Serial, Site, VouchRequest, Vouched};
 use futures_util::future::join_all;
 use hyper::Method;
 use service::Caller;
@@ -43,6 +43,20 @@ pub async fn policies(
     let answers = join_all(endpoints.into_iter().map(answer)).await;
     ledger.check(cluster.id)?;
     Ok(answers)
+}
+
+/// Tells the data node with this name that machines have their newest disks. It tells the others.
+pub async fn vouch(
+    cluster: &Cluster,
+    node: &str,
+    request: &VouchRequest,
+) -> Result<Result<Vouched, AttemptError>, config::Error> {
+    let mut endpoint = Endpoint::new(cluster, cluster.node(node)?, Caller::Operator)?;
+    endpoint.ledger = KnownLedger::new(cluster.id);
+    let body = serde_json::to_vec(request).expect("it is plain data");
+    let answer = endpoint.call_json(Method::POST, "/v1/vouch", body).await;
+    endpoint.ledger.check(cluster.id)?;
+    Ok(answer.map(|(vouched, _)| vouched).map_err(|failure| failure.why))
 }
 
 /// Returns an endpoint for every node, and the ledger that the data nodes' answers will name.

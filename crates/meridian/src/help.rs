@@ -13,7 +13,7 @@ const GROUPS: &[(&str, &str)] = &[
     ("Set up a cluster", "init pack install doctor node witness"),
     ("Watch and inspect", "status console verify audit"),
     ("Maintenance", "drain evict machines certs limits migrate upgrade"),
-    ("Backup and disaster recovery", "backup restore recover standby"),
+    ("Backup and disaster recovery", "backup restore vouch recover standby"),
     ("Measure and test", "bench drill check"),
     ("Shell", "completions"),
 ];

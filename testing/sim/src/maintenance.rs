@@ -7,11 +7,12 @@
 use node::Input;
 use std::time::Duration;
 
-use replication::{Displaced, Maintenance, NodeId, Site};
+use replication::{Displaced, Maintenance, NodeId, Site, Vouches};
 
 use crate::coverage::Seen;
 use crate::failure::check;
 use crate::nodes::{ALL, DATA, Nodes, name};
+use crate::rng::Purpose;
 use crate::trace::say;
 use crate::world::World;
 
@@ -71,6 +72,30 @@ impl World<'_> {
             running.iter().nth(self.rng.within(0..running.count().max(1))).into_iter().collect();
         let several = running & Nodes(self.rng.nonce());
         self.rng.pick(&[one, several, running])
+    }
+
+    /// Two operators vouch for the present starts of these nodes, and every running node hears of it.
+    pub fn vouch(&mut self, nodes: Nodes) {
+        let vouches = self.starts_of(nodes);
+        self.tell_of_vouches(&vouches);
+    }
+
+    /// Vouches for all the nodes that have forgotten nothing, or for some of them. That must never cost a commit.
+    pub fn vouch_truthfully(&mut self) {
+        let rng = self.streams.of(Purpose::Vouches);
+        let some = Nodes(rng.nonce());
+        let nodes = rng.pick(&[ALL, some]);
+        self.vouch(nodes - self.bad_disks() - self.duplicated);
+    }
+
+    pub fn starts_of(&self, nodes: Nodes) -> Vouches {
+        let start = |node| (name(node).to_owned(), self.replicator(node).incarnation());
+        (nodes & self.running()).iter().map(start).collect()
+    }
+
+    pub fn tell_of_vouches(&mut self, vouches: &Vouches) {
+        say!(self, Events, "operators VOUCH for {vouches:?}");
+        self.running().iter().for_each(|node| self.give(node, Input::Vouches(vouches.clone())));
     }
 
     pub fn drain(&mut self, nodes: Nodes) {

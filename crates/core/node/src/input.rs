@@ -1,7 +1,7 @@
 //! What the program that runs a node gives to it.
 
 use ledger::{CutTag, Upgrade, VerifyId};
-use replication::{Maintenance, NodeId, Topology};
+use replication::{Maintenance, NodeId, Topology, Vouches};
 use service::{Call, Caller, DiskSpace};
 
 use crate::disk::Done;
@@ -31,6 +31,8 @@ pub enum Input {
     /// All the drains and the eviction that are in force. The node does not store them, so send
     /// them after each start and after each change.
     Maintenance(Maintenance),
+    /// All the starts that two operators have vouched for. Send them after each change.
+    Vouches(Vouches),
     /// Begins a graceful shutdown. See [`crate::ReplicationStage::has_stopped`].
     Stop,
     /// Asks every replica in the cluster to produce an [`crate::Effect::VerifyImage`]. The request may be

@@ -110,6 +110,7 @@ pub(crate) fn status(
         },
         machine: topology.machine(node.node).map(machine_status).unwrap_or_default(),
         up: node.up,
+        start: node.start.map(|incarnation| incarnation.to_string()),
         rejoined: node.rejoined,
         ready: node.ready,
         drain_state: match node.drain_state {

@@ -18,6 +18,7 @@
 //!
 //! See "Two processes under one name" in docs/design/replication.md.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,9 @@ pub struct Start {
     /// The wall clock.
     pub unix_ms: u64,
 }
+
+/// Each machine's name, with an incarnation that two operators have vouched for.
+pub type Vouches = BTreeSet<(String, u64)>;
 
 /// One claim for each node, in order of node ID. A node of which nothing is known has the default.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]

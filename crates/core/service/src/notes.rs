@@ -5,7 +5,7 @@ use model::Note;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum NoteClass {
-    /// A limit, a drain or an eviction. These keep their order, whoever made them.
+    /// A limit, a drain, an eviction or a vouch. These keep their order, whoever made them.
     Setting,
     Revocation,
     /// Any other act, such as a backup. Most do not begin before the audit log has their note.
@@ -22,6 +22,7 @@ impl NoteClass {
             | "undrain"
             | "evict"
             | "end_eviction"
+            | "vouch"
             | "set_eviction_threshold" => Self::Setting,
             "revoke" => Self::Revocation,
             _ => Self::Request,

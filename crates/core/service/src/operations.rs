@@ -64,6 +64,8 @@ pub enum Operation {
     AmendPolicy,
     /// An amendment of the policy is this too, if a rate limit would rise.
     RaiseRateLimit,
+    /// States that machines have their newest disks.
+    Vouch,
     Upgrade,
     Verify,
 }
@@ -170,6 +172,8 @@ impl Operation {
             Self::AmendPolicy => (RunCluster, LocalInTouch, Imposed),
             Self::RaiseRateLimit => (RunCluster, LocalInTouch, Lifted),
             Self::Upgrade | Self::Verify => (RunCluster, LocalInTouch, Untouched),
+            // It is for a ledger that is out of touch. The word of a revoked certificate counts nowhere that knows of that.
+            Self::Vouch => (RunCluster, Local, Untouched),
         };
         OperationSpec { permission, handling, restriction }
     }

@@ -119,6 +119,8 @@ pub struct NodeStatus {
     #[serde(flatten)]
     pub machine: MachineStatus,
     pub up: bool,
+    /// While the node is up, an identifier that changes whenever it restarts or begins again after a freeze.
+    pub start: Option<String>,
     /// Whether the node is up, and has finished restart recovery in all its partitions. Unlike
     /// `ready`, this stays true during an election. Until then the node does not vote.
     #[serde(default)]

@@ -38,6 +38,7 @@ mod status;
 mod transfer;
 mod upgrade;
 mod verify;
+mod vouch;
 
 use config::Cluster;
 use service::{Caller, Status};
@@ -79,6 +80,7 @@ pub enum Command {
     Machines(machines::Args),
     Migrate(migrate::Args),
     Upgrade(upgrade::Args),
+    Vouch(vouch::Args),
     Backup(backup::Args),
     Restore(restore::Args),
     Standby(standby::Args),
@@ -132,6 +134,7 @@ impl Command {
             Self::Machines(args) => machines::run(args),
             Self::Migrate(args) => migrate::run(args),
             Self::Upgrade(args) => upgrade::run(args),
+            Self::Vouch(args) => vouch::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Recover(args) => recover::run(args),
             Self::RecoverStep(args) => recover::run_step(args),

@@ -50,6 +50,7 @@ mod supersession;
 mod unpaid;
 mod upgrade;
 mod verify;
+mod vouch;
 mod workloads;
 
 use ::api;

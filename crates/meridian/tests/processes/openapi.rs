@@ -8,6 +8,7 @@ use service::Caller;
 
 use crate::connection::Connection;
 use crate::harness::{TestDir, member, until};
+use crate::maintenance::status_at;
 use crate::openapi_client::{Document, Example};
 
 /// Starts a lab that has the accounts that the document's examples use, and runs each example once.
@@ -23,13 +24,20 @@ pub fn lab_with_examples() -> (TestDir, Document) {
     until(|| dir.succeed(propose)["proposal"] == "9");
     let (document, cluster) = (Document::fetch(&dir.cluster()), dir.cluster());
     let operator = Connection::open(&cluster, Caller::Operator, "a1").naming_ledger(cluster.id);
-    for example in document.examples() {
+    for mut example in document.examples() {
+        // No example can know the machines' starts.
+        if example.path == "/v1/vouch" {
+            let node = status_at(&dir, "a1")["nodes"][0].take();
+            example.body =
+                Some(json!({ "starts": { node["name"].as_str().unwrap(): node["start"] } }));
+        }
         let mut status = 0;
         until(|| {
             status = document.send(&operator, &example).status;
             status != 503
         });
-        assert_eq!(status, 200, "{example:?}");
+        let is_for_the_standby = example.path == "/v1/standby/reports";
+        assert_eq!(status, if is_for_the_standby { 403 } else { 200 }, "{example:?}");
     }
     (dir, document)
 }

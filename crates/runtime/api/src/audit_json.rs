@@ -40,7 +40,7 @@ struct Entry {
         "propose", "approve", "cancel", "revoke", "set_rate_limit", "drain", "undrain", "evict",
         "end_eviction", "set_eviction_threshold", "change_machines", "backup", "copy", "verify",
         "recover", "restore", "finish_backup", "verify_sound", "verify_unsound", "backup_sound",
-        "backup_unsound",
+        "backup_unsound", "vouch",
     ]))]
     action: String,
     /// The act in words. Its wording may change.

@@ -49,6 +49,7 @@ mod signature;
 mod size;
 mod standby;
 mod tls;
+mod vouches;
 
 pub use certificate::Certificate;
 pub use credentials::Credentials;
@@ -84,6 +85,7 @@ pub use signature::{DocumentSigner, DocumentVerifier};
 pub use size::Size;
 pub use standby::Standby;
 pub use tls::anonymous_api_tls;
+pub use vouches::{VouchRequest, Vouched, Vouches};
 
 /// How long before its expiry the warnings about a node's certificate begin. The alert
 /// `MeridianCertificateExpiring` gives the same notice.

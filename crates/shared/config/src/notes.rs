@@ -135,6 +135,7 @@ impl Policy {
             evicted,
             evict_over_ms,
             standby,
+            vouches,
             recent_acts: _,
         } = self;
         let mut notes = Vec::new();
@@ -160,6 +161,7 @@ impl Policy {
             notes.push(of_setting("set_eviction_threshold", it.set, what));
         }
         notes.extend(standby.filter(|_| *standby != earlier.standby).map(|it| it.note()));
+        notes.extend(vouches.notes_since(&earlier.vouches));
         notes.sort_by_key(|note| note.attribution.at_unix_ms);
         notes
     }

@@ -19,7 +19,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{RecentActs, Serial, Site, Standby};
+use crate::{RecentActs, Serial, Site, Standby, Vouches};
 
 /// This long after a serving node has a revocation, every other node either has it too, or knows
 /// that it is out of touch and acts for nobody.
@@ -54,6 +54,8 @@ pub struct Policy {
     /// The latest standby in a far region.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub standby: Option<Standby>,
+    #[serde(skip_serializing_if = "Vouches::is_empty")]
+    pub vouches: Vouches,
     #[serde(skip_serializing_if = "RecentActs::is_empty")]
     pub recent_acts: RecentActs,
 }
@@ -321,6 +323,7 @@ impl Policy {
             evicted: _,
             evict_over_ms,
             standby: _,
+            vouches: _,
             recent_acts: _,
         } = self;
         Self { revoked, limits, evict_over_ms, ..Self::default() }
@@ -340,6 +343,7 @@ impl Policy {
         self.evicted = self.evicted.max(other.evicted);
         self.evict_over_ms = self.evict_over_ms.max(other.evict_over_ms);
         self.merge_standby(other.standby);
+        self.vouches.merge(&other.vouches);
         self.recent_acts.merge(other.recent_acts);
     }
 }
@@ -347,7 +351,7 @@ impl Policy {
 impl Stamp {
     /// Returns this stamp, moved later than `old` if necessary. A change must win over the one that
     /// it replaces, even if that was stamped by a clock that is ahead.
-    fn after(self, old: Option<Self>) -> Self {
+    pub(crate) fn after(self, old: Option<Self>) -> Self {
         Self { at_ms: self.at_ms.max(old.map_or(0, |old| old.at_ms.saturating_add(1))), ..self }
     }
 }

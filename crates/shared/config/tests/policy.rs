@@ -150,3 +150,27 @@ mod known_issues {
         assert!(saved.contains("reads 1\""), "it can record the later changes first");
     }
 }
+
+#[test]
+fn a_start_is_vouched_for_by_two_operators_whose_certificates_are_not_revoked() {
+    let word = |operator: &str, certificate: &str, start: &str| {
+        let (mut policy, by) =
+            (Policy::default(), serde_json::from_value(json!(operator)).unwrap());
+        let request = serde_json::from_value(json!({ "starts": { "a1": start } })).unwrap();
+        policy.vouch(&request, Stamp { at_ms: 1, by }, certificate.repeat(32).parse().unwrap());
+        policy
+    };
+    let alice = word("alice", "1", "7");
+    assert!(alice.vouched_starts().is_empty());
+    assert!(
+        merged(&alice, &word("alice", "2", "7")).vouched_starts().is_empty(),
+        "she has two keys"
+    );
+    assert!(merged(&alice, &word("bob", "3", "8")).vouched_starts().is_empty(), "he names another");
+
+    let both = merged(&alice, &word("bob", "3", "7"));
+    assert_eq!(both, merged(&word("bob", "3", "7"), &alice));
+    assert_eq!(both.vouched_starts(), [("a1", "7")].into());
+    assert!(amended(&both, 2, json!({ "revoke": ["3".repeat(32)] })).vouched_starts().is_empty());
+    assert!(both.for_successor().vouches.is_empty());
+}

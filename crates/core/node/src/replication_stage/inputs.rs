@@ -15,6 +15,7 @@ impl ReplicationStage {
         match input {
             Input::Message(from, message) => self.receive(from, message),
             Input::ConnectionRefused(peer) => self.replicator.connection_refused(peer),
+            Input::Vouches(vouches) => self.replicator.set_vouches(vouches),
             Input::Maintenance(maintenance) => self.replicator.set_maintenance(maintenance),
             Input::Topology(topology) => self.replicator.learn_topology(topology),
             Input::Stop => self.begin_shutdown(),

@@ -12,7 +12,7 @@ use crate::replica_status::ReplicaStatus;
 use crate::rules::Rule;
 use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::NodeSet;
-use crate::topology::{GroupId, Site};
+use crate::topology::{GroupId, NodeId, Site};
 
 /// Whether the group has yet to commit after a bootstrap, a restore or a disaster recovery. Disks are rightly
 /// empty until then, and machines rightly absent.
@@ -27,14 +27,18 @@ pub fn site_left_out(group_config: &GroupConfig, newest: &ReplicaStatus) -> Opti
     Site::BOTH.into_iter().find(has_no_votes)
 }
 
-/// Whether a quorum consists of voters that may each lack an entry which it has acknowledged.
-pub fn has_quorum_stopped(cluster: &ClusterView, group: GroupId, newest: &ReplicaStatus) -> bool {
-    let is_whole = |node, status: &ReplicaStatus| {
+/// The live replicas, the witness among them, that have every committed entry which they have acknowledged.
+pub fn whole_replicas(cluster: &ClusterView, group: GroupId) -> NodeSet {
+    let is_whole = |&(node, status): &(NodeId, &ReplicaStatus)| {
         if node == cluster.witness() { status.rejoined } else { status.reaches_floor }
     };
-    let voters = newest.voters.all();
-    let whole = cluster.live_statuses(voters, group).filter(|&(node, it)| is_whole(node, it));
-    newest.voters.is_quorum_of_either(voters - whole.map(|(node, _)| node).collect())
+    let statuses = cluster.live_statuses(cluster.peers.alive(), group);
+    statuses.filter(is_whole).map(|(node, _)| node).collect()
+}
+
+/// Whether a quorum consists of voters that may each lack an entry which it has acknowledged.
+pub fn has_quorum_stopped(cluster: &ClusterView, group: GroupId, newest: &ReplicaStatus) -> bool {
+    newest.voters.is_quorum_of_either(newest.voters.all() - whole_replicas(cluster, group))
 }
 
 /// The learners that are down, and may have the last copies of what a stopped quorum has committed. Those of

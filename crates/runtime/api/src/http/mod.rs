@@ -26,6 +26,7 @@ mod unparsed;
 mod upgrade;
 mod verdicts;
 mod verification;
+mod vouch;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

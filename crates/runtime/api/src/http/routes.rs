@@ -14,7 +14,7 @@ use axum::http::{Method, Uri};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::MethodRouter;
-use config::{Amendment, Policy, PolicyFile, Sightings};
+use config::{Amendment, Policy, PolicyFile, Sightings, VouchRequest, Vouched};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use service::{
     Handling, MachineChange, Operation, Reply, StandbyReport, Status, Verification, VerifyRequest,
@@ -26,7 +26,7 @@ use super::proposals::ProposalJson;
 use super::{
     AccountJson, BatchResults, Caller, ErrorResponse, OPENAPI, OpeningResults, Shared,
     TransferResult, admin, backup, certificates, console, health, members, pages, payments, policy,
-    proposals, refuse, request, standby, upgrade, verdicts, verification,
+    proposals, refuse, request, standby, upgrade, verdicts, verification, vouch,
 };
 use crate::admin_json::{ChangeResult, Cutoff, CutoffList};
 use crate::audit_json::AuditPage;
@@ -121,6 +121,7 @@ pub(super) fn all() -> Vec<Route> {
             .types::<MachineChange, Status>(),
         get("/v1/policy", ReadPolicy, policy::read).types::<(), Policy>(),
         post("/v1/policy", AmendPolicy, policy::amend).types::<Amendment, Policy>(),
+        post("/v1/vouch", Vouch, vouch::vouch).types::<VouchRequest, Vouched>(),
         post("/v1/upgrade", Upgrade, upgrade::upgrade)
             .types::<upgrade::UpgradeRequest, upgrade::Upgraded>(),
         post("/v1/verification", Verify, verification::verify)

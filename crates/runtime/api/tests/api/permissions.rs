@@ -186,6 +186,7 @@ pub fn body(path: &str) -> Value {
         "/v1/changes" => json!({ "id": ID, "action": "fund", "account": "1", "amount": "5" }),
         "/v1/verification" => json!({ "id": 1, "begin": false, "mb_per_s": 1 }),
         _ if path.ends_with("/verdict") => json!({ "run": 1, "sound": true }),
+        "/v1/vouch" => json!({ "starts": { "a9": "1" } }),
         "/v1/upgrade" => json!({ "rules": 255 }),
         "/v1/backup/cuts" | "/v1/backup/finished" => json!({ "tag": "1" }),
         "/v1/standby/cuts" => json!({}),
