@@ -170,6 +170,7 @@ These ten decisions explain the system, and are best read in this order.
 - [57 The Java and Python clients return an unknown outcome as a value](decisions/57-clients-return-unknown-as-a-value.md)
 - [88 Every answer carries an ordered ledger ID, and a client stops when it changes](decisions/88-ordered-ledger-id-in-every-answer.md)
 - [1100 A request that may lift a restriction names its ledger](decisions/1100-a-lift-names-its-ledger.md)
+- [1101 After a loss, payments wait until blocks are confirmed](decisions/1101-payments-wait-until-blocks-are-confirmed.md)
 - [98 The client shares a `wire` crate with the API, and links no server code](decisions/98-the-client-links-no-server-code.md)
 - [111 Batches are independent by default, and an ordered payroll is logged as one chain](decisions/111-batches-are-independent-and-chains-keep-order.md)
 - [148 A revocation by name ends a generation, and the replacement carries its own admission](decisions/148-revoke-generations-and-not-times.md)
@@ -748,7 +749,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-132](bugs/operations-132-a-backup-records-old-addresses.md) | `restore` overlooked machines that had moved | Fixed |
 | [operations-133](bugs/operations-133-a-damaged-file-counts-as-absent-in-a-backup.md) | A damaged manifest or certificate counted as absent | Fixed |
 | [operations-134](bugs/operations-134-doubtful-steps-are-not-listed.md) | The list of doubtful transfers lacked every payment with a term, and was not synced | Fixed |
-| [operations-135](bugs/operations-135-a-resent-payment-reaches-another-bank.md) | After a loss, a resent payment could reach another bank, and a member's block was gone | Partly fixed |
+| [operations-135](bugs/operations-135-a-resent-payment-reaches-another-bank.md) | After a loss, a resent payment could reach another bank, and a member's block was gone | Fixed |
 | [operations-139](bugs/operations-139-an-interrupted-full-backup-starts-over.md) | An interrupted backup started over, if the cluster did not continue from the last one | Fixed |
 | [operations-140](bugs/operations-140-two-backups-cancel-each-other.md) | Two backups at once cancelled each other's cuts | Fixed |
 | [operations-141](bugs/operations-141-a-site-of-the-earlier-release-is-never-told.md) | A site that was given up amid an upgrade never learned of its successor | Fixed |
@@ -807,7 +808,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-486](bugs/promises-486-tests-had-become-weaker.md) | Tests and promises had become weaker after failing runs | Fixed |
 | [promises-522](bugs/promises-522-a-doubtful-opening-takes-anothers-number.md) | An opening in doubt takes another member's number | Fixed |
 | [promises-555](bugs/promises-555-a-test-of-approvals-needed-prompt-answers.md) | A test of approvals needed prompt answers | Fixed |
-| [promises-556](bugs/promises-556-a-hold-keeps-an-empty-account-open.md) | Another member's hold keeps an empty account from being closed | Open |
+| [promises-556](bugs/promises-556-a-hold-keeps-an-empty-account-open.md) | Another member's hold keeps an empty account from being closed | Fixed in the manual |
 | [promises-631](bugs/promises-631-promises-had-gained-excuses.md) | Five promises had gained excuses | Partly fixed |
 | [promises-702](bugs/promises-702-the-remaining-weakened-tests.md) | More tests had become weaker after failing runs | Fixed |
 | [promises-748](bugs/promises-748-three-tests-measured-the-machine.md) | Three tests measured the machine, and failed on a starved one | Partly fixed |

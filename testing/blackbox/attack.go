@@ -109,7 +109,7 @@ func (a *Attacker) ask(as *tls.Config, node, request string, ledgers ...string) 
 
 // ledgerFor returns the ledger to name in a request that may lift a restriction. Other requests name none.
 func (a *Attacker) ledgerFor(request string) []string {
-	for _, route := range []string{"/v1/changes", "/unblock", "/approve", "/v1/policy"} {
+	for _, route := range []string{"/v1/changes", "/unblock", "/approve", "/confirm", "/v1/policy"} {
 		if strings.Contains(request, route) {
 			return []string{readClusterFile(a.file()).ID}
 		}

@@ -191,7 +191,19 @@ func (l *Lab) recoverWithout(lost []string) Recovery {
 			l.watchStarts([]string{"start", name})
 		}
 	}
+	if recovery.Loss != "nothing" {
+		recovery.PausedUntil = now()
+		confirmBlocks(l.file())
+	}
 	return recovery
+}
+
+// confirmBlocks ends the pause of payments that follows a loss.
+func confirmBlocks(file string) {
+	result := meridian("members", "confirm-blocks", "--all", "--ledger", readClusterFile(file).ID, "--cluster", file, "--timeout", "60")
+	if result.Status != 0 {
+		check(fmt.Errorf("VIOLATION: the pause after a loss cannot be ended: %v", result))
+	}
 }
 
 // killAt runs a command, kills it just after it announces the given step, and returns what it had printed by then.

@@ -101,6 +101,7 @@ var paymentPlantings = []Planting{
 
 // These are for a record of `payments-disasters`.
 var lostPaymentPlantings = []Planting{
+	settlementInThePause,
 	{stepRunsOnce, func(p *EditedRecord) { // A recovery loses a post from before the time that it names.
 		p.edit("post", func(c *Call) bool {
 			return isLast(c) && c.Got.Outcome == "settled" && p.clean.fates[key{true, c.Ask.ID + "/1"}].Ledger < c.Ledger

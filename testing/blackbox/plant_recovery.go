@@ -7,7 +7,12 @@ import (
 	"time"
 )
 
+var settlementInThePause = Planting{waitsForBlocks, func(p *EditedRecord) {
+	p.recovery(func(c *Call) bool { return c.Recovery.PausedUntil != 0 }).PausedUntil = never
+}}
+
 var recoveryPlantings = []Planting{
+	settlementInThePause,
 	{namesItsLedger, func(p *EditedRecord) { p.edit("read", status(503)).Ledger = "" }},
 	{changesOnlyByRecovery, func(p *EditedRecord) { c := p.edit("read", status(200)); c.Named, c.Ledger = c.Named+"0", c.Ledger+"0" }},
 	{changesOnlyByRecovery, func(p *EditedRecord) { p.recovery(isAny).Old = newestLedger }},

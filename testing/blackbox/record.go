@@ -170,6 +170,8 @@ type Recovery struct {
 	IsHarmless bool
 	// Whether both sites served until the link was cut, after which the lost site served alone.
 	WasNormalUntilCut bool
+	// When the operator began to end the pause of payments. It is 0 if nothing was lost, or if that is not known.
+	PausedUntil int64 `json:",omitempty"`
 }
 
 // riskBegins returns the time from which an acknowledged call may be missing.

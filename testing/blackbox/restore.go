@@ -61,6 +61,7 @@ func (d *Driver) runRestored(run *Verdict, backup *Call, previous string) {
 	for _, node := range cluster.Nodes {
 		kill[node.Name] = startNode(d.file, node.Name)
 	}
+	confirmBlocks(d.file)
 	if run.hasPayments {
 		d.examinePayments(run, backup)
 	} else {

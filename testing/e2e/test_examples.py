@@ -187,6 +187,7 @@ def test_a_bank_that_stored_the_old_ledger_id_is_told_of_a_restore(lab, start, t
     assert all(lab.ask("a", "GET", f"/v1/accounts/{account}")["balance"] == "7" for account in PAID)
 
     (tmp_path / "ledger-id").write_text(new)
+    lab.operate("members", "confirm-blocks", "--all", "--ledger", new)
     assert finish(start(PAYER, "pay", file)) == [f"{payment.id} {payment.outcome}" for payment in payments]
 
 

@@ -172,6 +172,13 @@ class Lab:
         self.change("suspend", member=4)
         self.send_batch(ordered=True)
 
+    def confirm_blocks(self) -> None:
+        """A release before rules 9 pauses nothing after a loss, and lacks the command."""
+        words = ["members", "confirm-blocks"]
+        if subprocess.run([self.program, *words, "--help"], check=False, capture_output=True).returncode == 0:
+            ledger = json.loads((self.dir / "lab.json").read_text())["id"]
+            self.run(*words, "--all", "--ledger", ledger, "--timeout", 60)
+
     def recover_from_a_disaster(self) -> None:
         """Kills every node under load, so that the recovery has unfinished epochs to cut off."""
         is_over = threading.Event()
@@ -343,6 +350,7 @@ def main() -> None:
 
         lab.run("lab", "restore", "--from", lab.dir / "backups")
         lab.prolong_nodes()
+        lab.confirm_blocks()
         for step in (lab.recover_from_a_disaster, lab.make_fallbacks):
             lab.do_business()
             step()

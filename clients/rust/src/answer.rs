@@ -1,10 +1,11 @@
 //! The final answers to a transfer and a balance read, and the errors for a call that has none.
 
+use std::fmt;
 use std::time::Duration;
 
 use config::LedgerChanged;
 use model::{AccountReport, DeclineReason, Outcome, Timestamp};
-use service::Reply;
+use service::{Reply, RetryReason};
 
 /// The final answer to a transfer.
 ///
@@ -72,17 +73,36 @@ impl CallError {
 
 /// The error for a call that had no final answer before its deadline. This is not a refusal: a
 /// transfer may have settled, or may still settle.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error(
-    "no final answer within {deadline:?}, so the outcome is unknown; it is safe to send the same \
-     request again ({last})"
-)]
+#[derive(Clone, Debug)]
 pub struct NoAnswer {
     /// How long the client kept trying.
     pub deadline: Duration,
     /// Which node the last attempt was sent to, and why it failed.
     pub last: String,
+    /// Whether the payment is paused after a loss. The client then stops trying at once, because that lasts
+    /// until people have acted, and waiting for it would hold up the caller's other payments.
+    pub is_paused: bool,
 }
+
+impl NoAnswer {
+    pub(crate) fn paused(reason: RetryReason) -> Self {
+        let last = format!("{}: {}", wire::Problem::from(reason).reason, reason.message());
+        Self { deadline: Duration::ZERO, last, is_paused: true }
+    }
+}
+
+impl fmt::Display for NoAnswer {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { deadline, last, is_paused } = self;
+        let within = if *is_paused { "yet".into() } else { format!("within {deadline:?}") };
+        write!(
+            out,
+            "no final answer {within}, so the outcome is unknown; it is safe to send the same request again ({last})"
+        )
+    }
+}
+
+impl std::error::Error for NoAnswer {}
 
 impl TransferAnswer {
     pub(crate) fn of(reply: Reply) -> Option<Self> {

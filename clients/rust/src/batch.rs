@@ -64,6 +64,11 @@ impl Client {
             {
                 Ok(replies) => replies,
                 Err(CallError::LedgerChanged(change)) => return Err(change),
+                // The later parts may pay other members.
+                Err(CallError::NoAnswer(error)) if error.is_paused && !batch.ordered => {
+                    open.iter().for_each(|&index| answers[index] = Some(Err(error.clone())));
+                    continue;
+                }
                 Err(CallError::NoAnswer(error)) => break Err(error),
             };
             let is_limited = replies.contains(&Reply::Retry(RetryReason::RateLimited));
@@ -110,7 +115,11 @@ impl Client {
                 Ok(reply) => is_stopped |= reply.finality() == Finality::MayChange,
                 Err(_) => {
                     let last = HELD_BACK.into();
-                    return Ok(Some(Err(NoAnswer { deadline: self.deadline, last })));
+                    return Ok(Some(Err(NoAnswer {
+                        deadline: self.deadline,
+                        last,
+                        is_paused: false,
+                    })));
                 }
             }
         }
@@ -173,6 +182,11 @@ impl Client {
         if reply.finality() == Finality::InDoubt {
             self.doubts.open(&[intent]);
             self.note_lost_answers(1);
+        }
+        if let Reply::Retry(reason) = reply
+            && reason.is_pause()
+        {
+            return Ok(Some(Err(NoAnswer::paused(reason))));
         }
         let Some(answer) = answer_of(item, reply.clone()) else { return Ok(None) };
         match self.confirm(intent, &reply).await {

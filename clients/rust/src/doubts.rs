@@ -154,7 +154,7 @@ impl Client {
                 "this attempt was refused with {reason}, but an earlier one has no answer, and can still \
                  take effect; keep the ID, also if you correct the request"
             );
-            return Err(NoAnswer { deadline: self.deadline, last }.into());
+            return Err(NoAnswer { deadline: self.deadline, last, is_paused: false }.into());
         }
         Ok(())
     }

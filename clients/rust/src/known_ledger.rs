@@ -57,6 +57,9 @@ impl KnownLedger {
 
     /// Accepts a new ledger, so that later calls are sent to it. Calls and feeds that began earlier
     /// still fail. An ID that is older than the accepted one is ignored.
+    ///
+    /// After a loss, repeat your lost blocks next, and then call [`crate::Client::confirm_blocks`]. Your
+    /// payments are paused until you have.
     pub fn accept(&self, id: Uuid) {
         self.learn(id, None);
         let mut state = self.state();

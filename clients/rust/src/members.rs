@@ -1,6 +1,6 @@
 //! A member's position, its accounts and its declines, and its changes to its own accounts.
 
-use model::{AccountId, LivePosition, MemberId, TimeSpan, Timestamp};
+use model::{AccountId, Confirmation, LivePosition, MemberId, TimeSpan, Timestamp};
 use service::{AccountList, Call, Cursor, DeclineList, MemberCall, MemberReply, PAGE_MAX, Reply};
 use uuid::Uuid;
 
@@ -79,6 +79,19 @@ impl Client {
     ) -> Result<OwnChangeAnswer, ReadError> {
         let call = MemberCall::Unblock(account, block_revision);
         self.pinned_to(ledger).call_for(member, call, changed).await
+    }
+
+    /// After a loss, says that the lost blocks have been repeated in `ledger`, so that payments can go on. A
+    /// member may confirm only its own. Returns false if that was confirmed already, or nothing is paused.
+    pub async fn confirm_blocks(
+        &self,
+        confirmation: Confirmation,
+        ledger: Uuid,
+    ) -> Result<bool, ReadError> {
+        let accept = |reply| if let Reply::Member(reply) = reply { changed(*reply) } else { None };
+        let answer =
+            self.pinned_to(ledger).query(Call::ConfirmBlocks(confirmation), accept).await?;
+        Ok(!answer.replayed)
     }
 
     async fn call_for<T>(

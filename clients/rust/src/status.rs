@@ -9,7 +9,7 @@ use std::time::Duration;
 use config::{Cluster, Node};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use service::{Call, Caller, Mode, NodeStatus, PartitionStatus, Reply, Status};
+use service::{Call, Caller, Mode, NodeStatus, PartitionStatus, Reply, Status, Unconfirmed};
 use tokio::time::{Instant, timeout_at};
 
 use crate::attempt_error::silent;
@@ -31,11 +31,17 @@ pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, config:
     let recoveries = views.iter().flat_map(|view| view.recoveries.clone()).collect();
     let lines = views.iter().flat_map(|view| &view.waiting_for);
     let stuck_logs = Vec::from_iter(lines.filter(|it| it.contains(Status::STUCK_LOG)).cloned());
+    // A node knows only the members of its own partitions, and one that is behind names too many.
+    let mut unconfirmed = Unconfirmed::default();
+    views
+        .iter()
+        .filter(|view| view.is_ready())
+        .for_each(|view| unconfirmed.add(view.unconfirmed.clone()));
     let best = views.into_iter().max_by_key(freshness);
     let mut best = best.unwrap_or_else(|| nobody_answers(cluster, errors));
     best.waiting_for.retain(|it| !stuck_logs.contains(it));
     best.waiting_for.extend(stuck_logs);
-    Ok(Status { rules, lost_ledger, recoveries, ..best })
+    Ok(Status { rules, lost_ledger, unconfirmed, recoveries, ..best })
 }
 
 /// Returns the views of all nodes that answer promptly, the best-informed first.
@@ -129,6 +135,7 @@ fn nobody_answers(cluster: &Cluster, errors: Vec<AttemptError>) -> Status {
         moving: false,
         out_of_space: false,
         lost_ledger: None,
+        unconfirmed: Default::default(),
         holds: Default::default(),
         rules: None,
         waiting_for: cluster.data_nodes().zip(errors).map(awaited).collect(),
@@ -163,6 +170,7 @@ mod tests {
                 moving: false,
                 out_of_space: false,
                 lost_ledger: None,
+                unconfirmed: Default::default(),
                 holds: Default::default(),
                 rules: None,
                 waiting_for: Vec::new(),

@@ -205,6 +205,9 @@ fn recover(run: &mut Run, disaster: Disaster, lost: Target) -> Result<Recovery> 
     let acknowledged = run.testbed.load.follow_recovery(new.id, loss)?;
     run.testbed.expected = run.lab()?.roster()?.all().filter(|&it| !lost.includes(it)).collect();
     run.testbed.cluster = new;
+    if loss != Loss::Nothing {
+        confirm_blocks(run)?;
+    }
     run.mark("the members continue in the new ledger");
 
     let command_to_service = await_service(run, began)?;
@@ -302,6 +305,15 @@ async fn refuses(endpoint: &Endpoint, jobs: &[Job]) -> Result<()> {
             refused += 1;
         }
     }
+    Ok(())
+}
+
+/// Ends the pause after a loss. These drills block nothing, so there is nothing to repeat first.
+pub(crate) fn confirm_blocks(run: &mut Run) -> Result<()> {
+    let (ledger, timeout) = (run.testbed.cluster.id.to_string(), TIMEOUT.as_secs().to_string());
+    let words = ["members", "confirm-blocks", "--all", "--ledger", &ledger, "--timeout", &timeout];
+    let report = run_command(run, &words)?;
+    ensure!(report["replayed"] == false, "the loss paused no payments: {report}");
     Ok(())
 }
 

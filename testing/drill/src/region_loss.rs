@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use crate::faults::DETECTION_TIME;
 use crate::figures::{ms, seconds};
-use crate::recover::{await_backlog, await_service, repair, run_command};
+use crate::recover::{await_backlog, await_service, confirm_blocks, repair, run_command};
 use crate::run::Run;
 use crate::summary::millis;
 use crate::{Figures, Testbed};
@@ -160,6 +160,7 @@ fn promote(run: &mut Run, figures: &mut RegionFigures) -> Result<()> {
     (run.testbed.watch, run.testbed.expected) =
         (Watch::start(&new)?, far.roster()?.all().collect());
     run.testbed.cluster = new;
+    confirm_blocks(run)?;
     run.mark("the members continue in the far region");
     figures.promotion_s = Some(seconds(await_service(run, began)?));
     await_backlog(run)?;

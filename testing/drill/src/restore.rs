@@ -127,7 +127,7 @@ fn destroy_and_restore(
     figures.restore_s = seconds(run.now() - lost_at);
     ensure!(lab.cluster()?.id != run.testbed.cluster.id, "the restored cluster is not a new one");
     run.testbed.cluster = lab.cluster()?;
-    Ok(())
+    crate::recover::confirm_blocks(run)
 }
 
 /// Waits for the load to catch up, and looks up the acknowledged transfers before any is sent

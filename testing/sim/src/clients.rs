@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use ledger::{DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
+use ledger::{Confirmation, DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
 use node::{CallId, Input, Time};
 use replication::NodeId;
 use service::{Call, Caller, Chain, Reply, RetryReason};
@@ -44,6 +44,8 @@ pub struct Clients {
     pub upgrade_asked_at: Time,
     /// When the next new request is made, or `Time::MAX` while the load is stopped.
     pub next_request: Time,
+    /// Whether they confirm their blocks by themselves after a loss.
+    pub confirm_blocks: bool,
     pending: Vec<PendingRequest>,
     due: Time,
 }
@@ -81,6 +83,7 @@ impl Clients {
             cuts: Vec::new(),
             upgrade_asked_at: Time::MAX,
             next_request: Time::MAX,
+            confirm_blocks: true,
             pending: Vec::new(),
             due: Time::MAX,
         }
@@ -132,6 +135,27 @@ impl World<'_> {
     /// Stops making new requests. Unanswered ones are still retried.
     pub fn stop_load(&mut self) {
         self.clients.next_request = Time::MAX;
+    }
+
+    /// Ends the pause after a loss. The words arrive in any order, with payments between them.
+    pub fn confirm_blocks(&mut self) {
+        let mut words = vec![
+            (Caller::Operator, Confirmation::Operators),
+            (Caller::Operator, Confirmation::All),
+        ];
+        for _ in 0..3 {
+            let member =
+                self.streams.of(Purpose::Retries).pick(&self.clients.workload.openings()).member;
+            let callers = [
+                (Caller::Member(member), Confirmation::Own(member)),
+                (Caller::Operator, Confirmation::Member(member)),
+            ];
+            words.push(self.streams.of(Purpose::Retries).pick(&callers));
+        }
+        self.clients.pending.retain(|request| !matches!(request.call, Call::ConfirmBlocks(_)));
+        for (caller, word) in words {
+            self.clients.send_until_answered(self.now, caller, Call::ConfirmBlocks(word));
+        }
     }
 
     /// Sends one call, without retries. It is recorded in the history of the ledger that the node
@@ -308,14 +332,24 @@ impl World<'_> {
             (Call::Balance(_), Reply::Account(_) | Reply::UnknownAccount)
             | (Call::Lookup(_), Reply::UnknownTransfer) => self.check_read(node, sent),
             (Call::AdminOp(operation), reply) => self.check_admin_reply(operation, reply),
+            (Call::ConfirmBlocks(_), reply) => {
+                check!(
+                    matches!(reply, Reply::Member(_) | Reply::Retry(_)),
+                    "a confirmation is told {reply:?}"
+                )
+            }
             _ => {}
         }
+        let is_pause = matches!(reply, Reply::Retry(reason) if reason.is_pause());
+        check!(!is_pause || self.losses() > 0, "{call:?} is paused, although nothing was lost");
         seen(&reply).for_each(|seen| self.trace.coverage.note(seen));
         let same = |request: &PendingRequest| request.caller == caller && request.call == call;
         let is_old_ledger = self.ledgers.active != self.ledgers.current;
         let is_new = matches!(reply, Reply::Decided { replayed: false, .. });
         self.trace.coverage.note_if(is_old_ledger && is_new, Seen::OldLedgerDecided);
-        if !self.clients_accept_ledger() || matches!(reply, Reply::Retry(_)) {
+        // A real confirmation names its ledger, so no other takes it.
+        let is_astray = is_old_ledger && matches!(call, Call::ConfirmBlocks(_));
+        if !self.clients_accept_ledger() || is_astray || matches!(reply, Reply::Retry(_)) {
             let soon = self.now + self.streams.of(Purpose::Retries).millis(10..=150);
             self.clients.pending.iter_mut().filter(|it| same(it)).for_each(|it| it.next_try = soon);
         } else {

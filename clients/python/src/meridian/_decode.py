@@ -5,6 +5,7 @@ from functools import lru_cache
 from uuid import UUID
 
 from meridian import _model as model
+from meridian._finality import is_paused, must_retry
 from meridian.v1 import ledger_pb2 as wire
 
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
@@ -36,9 +37,9 @@ def payment_outcome(reply: wire.Reply) -> model.PaymentOutcome:
 
 
 def batch(reply: wire.Reply, count: int) -> list[wire.Reply]:
-    """Returns the replies to a batch of `count` transfers, of which at least one is final."""
-    replies = list(reply.batch.replies)
-    if len(replies) != count or all(each.HasField("retry") for each in replies):
+    """Returns the replies to a batch of `count` transfers, of which at least one is final or paused."""
+    replies = [reply] * count if is_paused(reply) else list(reply.batch.replies)
+    if len(replies) != count or all(map(must_retry, replies)):
         raise model.NoAnswer(str(failure(reply)))
     return replies
 

@@ -23,7 +23,9 @@ NEVER_VALID_REASONS = {
     *("invalid_id", "invalid_account", "invalid_amount", "same_account"),
     *("account_taken", "account_closed"),
 }
+PAUSES = {wire.Retry.REASON_DEBIT_PAUSED: "debit_paused", wire.Retry.REASON_CREDIT_PAUSED: "credit_paused"}
 NOT_TAKEN_REASONS = set(wire.Retry.Reason.values()) - {
+    *PAUSES,
     wire.Retry.REASON_UNSPECIFIED,
     wire.Retry.REASON_OUTCOME_UNKNOWN,
 }
@@ -37,6 +39,15 @@ def finality(reply: wire.Reply) -> Finality:
     if kind in REFUSAL_KINDS:
         return Finality.NEVER_VALID if reason_of(reply) in NEVER_VALID_REASONS else Finality.MAY_CHANGE
     return Finality.NOT_TAKEN if reply.retry.reason in NOT_TAKEN_REASONS else Finality.IN_DOUBT
+
+
+def is_paused(reply: wire.Reply) -> bool:
+    """A pause lasts until people have acted, so retrying would only hold up the caller's other payments."""
+    return reply.retry.reason in PAUSES
+
+
+def must_retry(reply: wire.Reply) -> bool:
+    return reply.HasField("retry") and not is_paused(reply)
 
 
 def reason_of(refusal: wire.Reply) -> str:

@@ -3,9 +3,9 @@
 
 use model::encoding::{Decoder, encode};
 use model::{
-    AdminOp, Approval, ArchiveOffset, Attribution, CutTag, Decision, KeyedStep, LivePosition,
-    MemberId, Note, Opening, OpeningBatch, OpeningResult, ProposalAnswer, ProposalStep,
-    StepDecision, Timestamp, TransferId, UnknownFormat, Upgrade, VerifyId,
+    AdminOp, Approval, ArchiveOffset, Attribution, Confirmation, CutTag, Decision, KeyedStep,
+    LivePosition, MemberId, Note, Opening, OpeningBatch, OpeningResult, PausedSide, ProposalAnswer,
+    ProposalStep, StepDecision, Timestamp, TransferId, UnknownFormat, Upgrade, VerifyId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +153,8 @@ pub enum Command {
     RenewOwn(CallRef, OwnBlock),
     /// Asks the admin partition for a [`crate::StandbyCut`]. It changes no state, and displaces no backup's cut.
     StandbyCut(CutTag),
+    /// Asks the admin partition to end a part of the pause after a loss.
+    ConfirmBlocks(CallRef, Confirmation),
 }
 
 /// The two encodings of a request to move or hold money.
@@ -253,6 +255,8 @@ pub enum Event {
     Position(CallRef, Box<LivePosition>, Timestamp),
     /// With the revision that a block or an unblock was to make.
     ChangedOwn(CallRef, OwnChange, Option<u32>),
+    /// The request had no effect, and can have none until that side's blocks are confirmed after a loss.
+    Paused(CallRef, TransferId, PausedSide),
 }
 
 /// Says that the entry's commands with this origin are an operator's.

@@ -53,6 +53,7 @@ mod verify;
 mod watermark;
 
 pub use admin::Admin;
+pub use admin::after_loss::AfterLoss;
 pub use admin::audit_log::AuditLog;
 pub use answers::{Answers, Told};
 pub use books::Books;

@@ -29,6 +29,7 @@ pub use admin::audit_entry::{
     AuditAction, AuditEntry, Note, OpenedRange, OpenedSums, OwnAct, PaymentKind,
 };
 pub use admin::change::{Change, Refusal};
+pub use admin::confirmation::{Confirmation, PausedSide};
 pub use admin::cutoff::{Cutoff, CutoffNumber, CutoffReport, Position};
 pub use admin::operator::{BadOperatorName, OperatorName};
 pub use admin::proposal::{

@@ -170,6 +170,7 @@ pub(crate) fn status(
         moving: overview.moving,
         out_of_space: false,
         lost_ledger: None,
+        unconfirmed: Default::default(),
         holds: Default::default(),
         rules: None,
         nodes: nodes.collect(),

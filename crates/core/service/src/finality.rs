@@ -118,6 +118,8 @@ fn of_member_reply(reply: &MemberReply) -> Finality {
 fn of_retry(reason: RetryReason) -> Finality {
     match reason {
         RetryReason::OutcomeUnknown => Finality::InDoubt,
+        // The ledger says this of one logged copy, and another may be executed after the confirmation.
+        RetryReason::DebitPaused | RetryReason::CreditPaused => Finality::InDoubt,
         RetryReason::Overloaded
         | RetryReason::OtherSiteServes
         | RetryReason::NoQuorum

@@ -25,9 +25,10 @@ mod versions;
 use std::time::Duration;
 
 use model::{
-    AccountId, AccountReport, AdminAction, AdminOp, Attribution, AuditEntry, CutoffNumber,
-    CutoffReport, Decision, MemberId, Note, Opening, OpeningBatch, OpeningResult, Outcome,
-    PaymentStep, ProposalAnswer, Refusal, Rules, TimeSpan, Timestamp, Transfer, TransferId,
+    AccountId, AccountReport, AdminAction, AdminOp, Attribution, AuditEntry, Confirmation,
+    CutoffNumber, CutoffReport, Decision, MemberId, Note, Opening, OpeningBatch, OpeningResult,
+    Outcome, PausedSide, PaymentStep, ProposalAnswer, Refusal, Rules, TimeSpan, Timestamp,
+    Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +54,7 @@ pub use standby::{
 };
 pub use status::{
     CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, OpenHolds, PartitionStatus,
-    Status,
+    Status, Unconfirmed,
 };
 pub use verification::{
     BadObject, Damage, ObjectsCheck, ReplicaCheck, StoredPart, Verification, VerifyRefusal,
@@ -140,6 +141,9 @@ pub enum Call {
     Signed(Box<(Attribution, Call, Credential)>),
     /// Records an act in the audit log, once for each ID. No client can send one.
     Note(Box<Note>),
+    /// Ends a part of the pause after a loss. It is idempotent, and the reply is a [`MemberReply::Changed`].
+    /// A member may confirm only its own number, and that counts as [`Confirmation::Own`].
+    ConfirmBlocks(Confirmation),
 }
 
 impl Call {
@@ -218,7 +222,7 @@ impl Call {
                     *attribution = by;
                 }
             }
-            call if call.is_in_a_members_name() => {
+            call if call.needs_signature() => {
                 return Self::Signed((by, self, Credential::default()).into());
             }
             _ => {}
@@ -238,8 +242,10 @@ impl Call {
         if let Self::Signed(signed) = self { signed.2.clone() } else { Credential::default() }
     }
 
-    fn is_in_a_members_name(&self) -> bool {
+    /// Whether the audit log must name the operator who makes the call, which has no field for that.
+    fn needs_signature(&self) -> bool {
         self.operation().spec().permission == Permission::Pay
+            || matches!(self, Self::ConfirmBlocks(_))
     }
 
     /// If an operator makes this call and it changes accounts, who has signed it.
@@ -248,7 +254,7 @@ impl Call {
             Self::OpenAccounts(_, batch) => Some(batch.attribution),
             Self::AdminOp(op) => Some(op.attribution),
             Self::Signed(signed) => Some(signed.0),
-            call => call.is_in_a_members_name().then(Attribution::default),
+            call => call.needs_signature().then(Attribution::default),
         }
     }
 
@@ -357,9 +363,27 @@ pub enum RetryReason {
     DiskFull,
     /// The step's outcome depends on the time, and the clocks disagree about that. It was not started.
     ClocksInDoubt,
+    /// After a loss, the blocks of the member that would be debited have yet to be confirmed.
+    DebitPaused,
+    /// Likewise for a member that would be credited.
+    CreditPaused,
+}
+
+impl From<PausedSide> for RetryReason {
+    fn from(side: PausedSide) -> Self {
+        match side {
+            PausedSide::Debit => Self::DebitPaused,
+            PausedSide::Credit => Self::CreditPaused,
+        }
+    }
 }
 
 impl RetryReason {
+    /// Whether the payment waits for people, and every node would say so. Trying again at once is then useless.
+    pub fn is_pause(self) -> bool {
+        matches!(self, Self::DebitPaused | Self::CreditPaused)
+    }
+
     /// The explanation that is sent to the client.
     pub fn message(self) -> &'static str {
         match self {
@@ -384,6 +408,12 @@ impl RetryReason {
             }
             Self::ClocksInDoubt => {
                 "the ledger's clocks disagree, and this step depends on the time; send the same request again later"
+            }
+            Self::DebitPaused => {
+                "a restore or a recovery may have lost blocks, so the debited member is paused until both it and the operator have confirmed theirs; take step 2 of docs/ledger-change.md, see `meridian status`, and then send the same request again"
+            }
+            Self::CreditPaused => {
+                "a restore or a recovery may have lost blocks, and a credited member is paused until its blocks are confirmed; go on with other payments, ask the operator, and send the same request again later"
             }
             Self::DiskFull => {
                 "the ledger's disks are full, so it takes nothing new until its operator frees space; send the same request again later"

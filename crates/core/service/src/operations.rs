@@ -8,7 +8,7 @@
 //! Which accounts a member may touch depends on the ledger, so the gateway decides that, with
 //! [`Caller::acts_for`].
 
-use model::{AdminAction, Change, ProposalStep};
+use model::{AdminAction, Change, Confirmation, ProposalStep};
 
 use crate::{Call, Caller, MemberCall, PaymentCall, ProposalCall};
 
@@ -27,6 +27,8 @@ pub enum Operation {
     OpenOwnAccount,
     BlockOwnAccount,
     UnblockOwnAccount,
+    /// Confirms one member's blocks after a loss.
+    ConfirmBlocks,
     ReadFeed,
     ReadStatement,
     ReadCutoff,
@@ -38,7 +40,7 @@ pub enum Operation {
     AdminOp,
     /// Blocks, closes, suspends, sets a limit or a quota to zero, or turns the two-person rule on.
     Restrict,
-    /// Unblocks, reinstates, or turns the two-person rule off.
+    /// Unblocks, reinstates, turns the two-person rule off, or confirms more than one member's blocks.
     Release,
     /// Sets an overdraft limit or a quota to more than zero.
     SetLimit,
@@ -137,7 +139,7 @@ impl Operation {
             Self::Transfer | Self::FollowUpPayment => (Pay, AsTransfer(1), Untouched),
             Self::OpenOwnAccount => (Pay, AsTransfer(4), Untouched),
             Self::BlockOwnAccount => (Pay, AsTransfer(4), Imposed),
-            Self::UnblockOwnAccount => (Pay, AsTransfer(4), Lifted),
+            Self::UnblockOwnAccount | Self::ConfirmBlocks => (Pay, AsTransfer(4), Lifted),
 
             Self::ReadAccount | Self::LookUpTransfer => (ReadAccounts, AsRead(1), Untouched),
             Self::ReadPosition => (ReadAccounts, AsRead(4), Untouched),
@@ -232,6 +234,10 @@ impl Call {
             },
             Self::Signed(signed) => signed.1.operation(),
             Self::Note(_) => Operation::Note,
+            Self::ConfirmBlocks(Confirmation::Own(_) | Confirmation::Member(_)) => {
+                Operation::ConfirmBlocks
+            }
+            Self::ConfirmBlocks(Confirmation::Operators | Confirmation::All) => Operation::Release,
             Self::Cutoffs { .. } => Operation::ListCutoffs,
             Self::Member(_, call) => match **call {
                 MemberCall::Position => Operation::ReadPosition,

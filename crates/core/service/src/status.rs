@@ -1,6 +1,6 @@
 //! The cluster as one node sees it. Serialised as JSON, this is `meridian status --json`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,9 @@ pub struct Status {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub lost_ledger: Option<uuid::Uuid>,
+    /// Whose word payments wait for after that loss, in the partitions of which the reporting node has a replica.
+    #[serde(default, skip_serializing_if = "Unconfirmed::is_empty")]
+    pub unconfirmed: Unconfirmed,
     #[serde(default)]
     pub holds: OpenHolds,
     /// The version of the ledger's rules that is in force. It is `None` at the witness, and at a node
@@ -54,6 +57,26 @@ pub struct Status {
     pub waiting_for: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub partitions: Vec<PartitionStatus>,
+}
+
+/// Who has yet to confirm that their blocks are restored.
+#[derive(Clone, Debug, Default, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
+pub struct Unconfirmed {
+    /// Whether the operators have yet to confirm their own. No member's word counts until they have.
+    pub operators: bool,
+    /// A member is shown only itself.
+    pub members: BTreeSet<u16>,
+}
+
+impl Unconfirmed {
+    pub fn is_empty(&self) -> bool {
+        !self.operators && self.members.is_empty()
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.operators |= other.operators;
+        self.members.extend(other.members);
+    }
 }
 
 /// The holds in the partitions of which the reporting node has a replica.

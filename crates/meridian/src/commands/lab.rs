@@ -400,7 +400,9 @@ fn restore(from: &Path, which: &BackupChoice, directory: LabDirectory) -> Result
         cluster_file.as_deref(),
         |checked, progress| {
             warn_of_unanswered_stores(&lab.restore_backup(checked, progress)?.unanswered_stores);
-            up(Up { directory, accounts: None, sample: None, shape: Shape::default() })
+            let report =
+                up(Up { directory, accounts: None, sample: None, shape: Shape::default() })?;
+            Ok(report.followed_by(&super::confirm_blocks::after_loss(lab.cluster()?.id)))
         },
     )
 }

@@ -3,6 +3,7 @@
 use ledger::{Change, MemberId};
 use wire::text;
 
+use super::confirm_blocks;
 use crate::admin_op::AdminOpArgs;
 use crate::report::Report;
 
@@ -12,7 +13,7 @@ Example:
   meridian members reinstate 7 --cluster lab/lab.json
   meridian members set-quota 7 --accounts 1000 --cluster lab/lab.json";
 
-/// Suspend or reinstate a member bank, or let it open accounts
+/// Suspend or reinstate a member bank, let it open accounts, or let it pay after a loss
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -37,6 +38,12 @@ enum Action {
         #[command(flatten)]
         target: Target,
     },
+    /// After a restore or a recovery with a loss, say that the lost blocks have been repeated
+    ///
+    /// Until then a member's debits and credits get `retry`. The operators confirm their restrictions once,
+    /// and each member its own blocks. An operator may also confirm both for one member, or for all.
+    #[command(after_help = confirm_blocks::EXAMPLE)]
+    ConfirmBlocks(confirm_blocks::Args),
 }
 
 #[derive(clap::Args)]
@@ -50,6 +57,7 @@ struct Target {
 
 pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     match action {
+        Action::ConfirmBlocks(args) => confirm_blocks::run(args),
         Action::Suspend(Target { number, operation }) => {
             operation.submit_change(Change::Suspend(number))
         }

@@ -10,6 +10,7 @@ mod bench;
 mod certs;
 mod check;
 mod completions;
+mod confirm_blocks;
 mod connect;
 mod console;
 mod cutoff;

@@ -22,11 +22,6 @@ Example:
   meridian restore --from /backups/prod --succeeds prod/cluster.json --dir prod2 \\
     --site-a 10.1.0.1,10.1.0.2,10.1.0.3 --site-b 10.2.0.1,10.2.0.2,10.2.0.3 --witness witness.example.com";
 
-/// What `Partition::begin_after_loss` means for an operator.
-pub const AFTER_LOSS: &str = "
-Open proposals need their approval again. Members can open no accounts until you set their quotas again, so that
-none takes the number of another's lost account. Check the two-person rule with `meridian approvals list`.";
-
 /// Create a new cluster from a backup
 ///
 /// This checks the backup, and then writes the new cluster file, the nodes' certificates and their
@@ -136,8 +131,9 @@ pub fn run(
                  docs/ledger-change.md says what they must do. Merely resending can pay twice."
             )
         };
+        let paused = super::confirm_blocks::after_loss(cluster.id);
         let text = format!(
-            "{text}\nRestored it as cluster {}, in {}.{new_key}{AFTER_LOSS}\n\n{}{last_steps}\n\ndocs/operations.md has \
+            "{text}\nRestored it as cluster {}, in {}.{new_key}{paused}\n\n{}{last_steps}\n\ndocs/operations.md has \
              every step.",
             cluster.id,
             dir.display(),

@@ -37,7 +37,8 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     };
     let (status, survey) =
         block_on(async { tokio::join!(client::status(&cluster, caller), survey) })?;
-    let status = status?;
+    let mut status = status?;
+    status.waiting_for.extend(super::confirm_blocks::awaited(&status.unconfirmed, cluster.id));
     if caller == Caller::Operator
         && let Err(error) = backup::host_records::note_status(&cluster, &status)
     {

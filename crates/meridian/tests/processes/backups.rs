@@ -82,8 +82,16 @@ fn a_restored_ledger_remembers_all_that_came_before_its_backup_and_nothing_after
     let count = |action: &str| restored_log().iter().filter(|it| it["action"] == action).count();
     until(|| count("restore") == 1 && count("set_rate_limit") == 1);
     assert!(restored_log().starts_with(&audited));
-    let notes =
-        ["backup", "copy", "finish_backup", "revoke", "set_rate_limit", "restore"].map(Value::from);
+    let notes = [
+        "backup",
+        "copy",
+        "finish_backup",
+        "revoke",
+        "set_rate_limit",
+        "restore",
+        "confirm_all_blocks",
+    ]
+    .map(Value::from);
     assert!(restored_log()[audited.len()..].iter().all(|it| notes.contains(&it["action"])));
     assert_eq!(ask(&dir, &format!("lookup {}3", &ID[5..]))["reason"], "unknown_transfer");
     let feed = |cursor: &Value| {

@@ -87,11 +87,39 @@ impl TestDir {
         command
     }
 
+    /// If the command restores the lab or recovers it with a loss, this also ends the pause. Otherwise a test
+    /// that expects something else to stop a payment could pass for the wrong reason.
     #[track_caller]
     pub fn succeed(&self, words: &str) -> Value {
+        let report = self.succeed_and_leave_paused(words);
+        let has_lost = report["recovered"] == true && report["may_lose_transfers"] == true;
+        if has_lost || words.starts_with("lab restore ") {
+            let operator = words.split_once("--as ").and_then(|(_, rest)| rest.split(' ').next());
+            self.confirm_blocks_as(operator);
+        }
+        report
+    }
+
+    #[track_caller]
+    pub fn succeed_and_leave_paused(&self, words: &str) -> Value {
         let (status, report) = self.spawn(words).finish();
         assert_eq!(status, Some(0), "{words}: {report}");
         report
+    }
+
+    /// Ends the pause after a loss, for every member.
+    #[track_caller]
+    pub fn confirm_blocks(&self) {
+        self.confirm_blocks_as(None);
+    }
+
+    #[track_caller]
+    fn confirm_blocks_as(&self, operator: Option<&str>) {
+        let (ledger, signer) = (self.cluster().id, operator.map(|name| format!("--as {name}")));
+        self.succeed_and_leave_paused(&format!(
+            "members confirm-blocks --all --ledger {ledger} --cluster lab.json --timeout 60 {}",
+            signer.unwrap_or_default()
+        ));
     }
 
     #[track_caller]

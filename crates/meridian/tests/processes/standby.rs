@@ -81,9 +81,12 @@ impl Regions {
         }
     }
 
-    /// Waits until both far sites serve, and has every replica prove its books.
+    /// Waits until both far sites serve, ends the pause of payments, and has every replica prove its books.
     fn assert_promoted_with(&self, balance: &str) {
         until(|| self.0.spawn(&format!("status {FAR}")).finish().1["mode"] == "normal");
+        let confirm =
+            format!("members confirm-blocks --all --ledger {} {FAR} --timeout 60", self.far().id);
+        assert_eq!(self.0.succeed(&confirm)["replayed"], false, "the promotion has paused nobody");
         assert_eq!(self.0.succeed(&format!("balance 1 {FAR} --timeout 60"))["balance"], balance);
         assert_eq!(self.0.succeed(&format!("verify --wait 60 {FAR}"))["verdict"], "sound");
     }

@@ -19,14 +19,22 @@ fn restore(dir: &TestDir) {
     dir.succeed("lab restore --from backups --dir .");
 }
 
-/// Only site B survives. It knows nothing of what `meanwhile` does.
-fn recover_without(dir: &TestDir, meanwhile: impl FnOnce()) {
+/// Loses what `meanwhile` does, by a restore or by a recovery in which only site B survives.
+pub fn lose_and_leave_paused(dir: &TestDir, by_restore: bool, meanwhile: impl FnOnce()) {
+    if by_restore {
+        dir.succeed(TAKE);
+        meanwhile();
+        dir.succeed_and_leave_paused("lab restore --from backups --dir .");
+        return;
+    }
     yes(dir, "verify --wait 60");
     lab(dir, &["kill b"]);
     until(|| ask(dir, "status")["mode"] == "degraded");
     meanwhile();
     lab(dir, &["kill all", "wipe witness"]);
-    yes(dir, "recover --lost a --stopped a --yes --accept-loss --keep-unanswered --timeout 60");
+    dir.succeed_and_leave_paused(
+        "recover --lost a --stopped a --yes --accept-loss --keep-unanswered --timeout 60 --cluster lab.json",
+    );
 }
 
 #[track_caller]
@@ -189,19 +197,13 @@ fn a_restore_keeps_the_eviction_threshold_and_the_revocations_that_its_host_made
 #[test]
 fn a_recovery_without_the_witness_keeps_the_revocations_that_its_host_has_made() {
     let dir = three_banks();
-    recover_without(&dir, || revoke_two_members(&dir));
+    lose(&dir, false, || revoke_two_members(&dir));
     expect_two_revoked_members(&dir);
 }
 
-/// Loses what `meanwhile` does, by a restore or by a recovery.
 pub fn lose(dir: &TestDir, by_restore: bool, meanwhile: impl FnOnce()) {
-    if by_restore {
-        dir.succeed(TAKE);
-        meanwhile();
-        restore(dir);
-    } else {
-        recover_without(dir, meanwhile);
-    }
+    lose_and_leave_paused(dir, by_restore, meanwhile);
+    dir.confirm_blocks();
 }
 
 #[test]
@@ -411,17 +413,5 @@ mod known_issues {
         shell(&dir, "rm -r nodes; mv earlier nodes");
         let verdict = yes(&dir, "recover --dry-run")["verdict"].to_string();
         assert!(verdict.contains("LOST"), "the recovery hides the loss");
-    }
-
-    /// This member names no ledger in its request, so nothing tells it of the restore.
-    #[test]
-    #[should_panic(expected = "the blocked account has paid")]
-    fn a_block_that_a_restore_has_lost_lets_no_money_out() {
-        let dir = three_banks();
-        lose(&dir, true, || drop(yes(&dir, "accounts block 1 --member 7")));
-        let body =
-            json!({ "id": uuid::Uuid::new_v4(), "debit": "1", "credit": "2", "amount": "5" });
-        let answer = https(&dir.cluster(), member(7), "a1", "POST /v1/transfers", &body).unwrap().1;
-        assert!(answer["outcome"] != "settled", "the blocked account has paid");
     }
 }

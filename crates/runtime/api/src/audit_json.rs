@@ -1,8 +1,8 @@
 //! The audit log's entries as JSON and in words, which the HTTP API and the command line share.
 
 use ledger::{
-    Approval, AuditAction, AuditEntry, OpenedRange, OpenedSums, OwnAct, Payment, PaymentKind,
-    Refusal, StepOutcome, Timestamp,
+    Approval, AuditAction, AuditEntry, Confirmation, OpenedRange, OpenedSums, OwnAct, Payment,
+    PaymentKind, Refusal, StepOutcome, Timestamp,
 };
 use schemars::JsonSchema;
 use serde::Serialize;
@@ -26,7 +26,7 @@ pub(crate) struct AuditPage {
 #[schemars(rename = "AuditEntry")]
 struct Entry {
     number: Count,
-    /// The name in the certificate.
+    /// The name in the certificate. For `confirm_own_blocks` it is `member-` and the member's number.
     operator: String,
     /// When the operation was requested, by the clock of the node that received the request.
     asked_at: Time,
@@ -41,6 +41,7 @@ struct Entry {
         "end_eviction", "set_eviction_threshold", "change_machines", "backup", "copy", "verify",
         "recover", "restore", "finish_backup", "verify_sound", "verify_unsound", "backup_sound",
         "backup_unsound", "vouch",
+        "confirm_own_blocks", "confirm_operators_blocks", "confirm_members_blocks", "confirm_all_blocks",
     ]))]
     action: String,
     /// The act in words. Its wording may change.
@@ -198,6 +199,15 @@ fn fields(action: &AuditAction) -> Entry {
             ..done(&format!("{}_for_member", verb(act)))
         },
         AuditAction::Noted { kind, .. } => done(kind),
+        AuditAction::ConfirmedBlocks(confirmation) => Entry {
+            member: confirmation.member().map(Into::into),
+            ..done(match confirmation {
+                Confirmation::Own(_) => "confirm_own_blocks",
+                Confirmation::Operators => "confirm_operators_blocks",
+                Confirmation::Member(_) => "confirm_members_blocks",
+                Confirmation::All => "confirm_all_blocks",
+            })
+        },
         AuditAction::Proposed { acts, expires } => Entry {
             acts: Some(acts.iter().cloned().map(Act).collect()),
             expires: Some((*expires).into()),
@@ -290,6 +300,7 @@ pub fn describe(action: &AuditAction) -> String {
             format!("{} account {account} in the name of member {member}", verb(*act))
         }
         AuditAction::Noted { what, .. } => what.to_string(),
+        AuditAction::ConfirmedBlocks(confirmation) => confirmation.to_string(),
         AuditAction::Proposed { acts, .. } => match acts.first().filter(|_| acts.len() == 1) {
             Some(act) => format!("propose: {act}"),
             None => format!("propose {} acts", acts.len()),

@@ -116,6 +116,7 @@ mod tests {
                 moving: false,
                 out_of_space: false,
                 lost_ledger: None,
+                unconfirmed: Default::default(),
                 holds: Default::default(),
                 rules: None,
                 waiting_for: vec![],

@@ -258,6 +258,8 @@ impl From<RetryReason> for Problem {
             RetryReason::Draining => "draining",
             RetryReason::RateLimited => "rate_limited",
             RetryReason::NotStarted => "not_started",
+            RetryReason::DebitPaused => "debit_paused",
+            RetryReason::CreditPaused => "credit_paused",
             RetryReason::DiskFull => "disk_full",
             RetryReason::ClocksInDoubt => "clocks_in_doubt",
         };

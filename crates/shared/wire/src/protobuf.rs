@@ -66,6 +66,9 @@ pub fn encode_call(call: &Call) -> call::Kind {
             })
         }
         Call::Member(member, call) => members::encode_call(*member, call),
+        &Call::ConfirmBlocks(confirmation) => {
+            call::Kind::ConfirmBlocks(members::encode_confirmation(confirmation))
+        }
         Call::Signed(signed) => encode_call(&signed.1),
         Call::Proposal(_) | Call::Note(_) => {
             unreachable!("only HTTP has proposals, and only nodes make notes")
@@ -122,6 +125,9 @@ pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
         call::Kind::Position(query) => members::decode_position_query(query)?,
         call::Kind::Accounts(query) => members::decode_accounts_query(query)?,
         call::Kind::Declines(query) => members::decode_declines_query(query)?,
+        call::Kind::ConfirmBlocks(confirmation) => {
+            Call::ConfirmBlocks(members::decode_confirmation(confirmation)?)
+        }
         call::Kind::OwnChange(change) => members::decode_own_change(change)?,
     })
 }
@@ -276,7 +282,7 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
         Reply::BatchStopped => reply::Kind::Forbidden(Problem::batch_stopped().into()),
         Reply::Retry(reason) => reply::Kind::Retry(proto::Retry {
             reason: reason.number(),
-            retry_after_ms: if reason == RetryReason::RateLimited {
+            retry_after_ms: if reason == RetryReason::RateLimited || reason.is_pause() {
                 RETRY_AFTER.as_millis() as u32
             } else {
                 0
@@ -401,4 +407,4 @@ numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict, MemberSu
 numbered!(OwnAct, audit_entry::changed_own::Act: Open, Block, Unblock);
 numbered!(PaymentKind, audit_entry::paid::Kind: Pay, Hold, Post, Void, Return);
 numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow, FundsHeld, InsufficientFunds, NotEnabled);
-numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted, DiskFull, ClocksInDoubt);
+numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted, DiskFull, ClocksInDoubt, DebitPaused, CreditPaused);

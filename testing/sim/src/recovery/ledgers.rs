@@ -199,6 +199,9 @@ impl World<'_> {
         self.activate(ledger);
         self.ledgers.current = ledger;
         self.install_listed_machines();
+        if self.losses() > 0 && self.clients.confirm_blocks {
+            self.confirm_blocks();
+        }
     }
 
     /// Installs the machines that the topology lists, and stops any others. They can differ from

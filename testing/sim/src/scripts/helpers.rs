@@ -197,6 +197,12 @@ impl World<'_> {
         check!(reading == 0, "{reading} partitions answer reads in isolation");
     }
 
+    /// Like `expect_refusal_at`, for a ledger that serves, but whose members are paused after a loss.
+    pub(super) fn expect_pause_at(&mut self, gateways: Nodes) {
+        let reading = self.expect_served(gateways, 0);
+        check!(reading == self.partitions().count(), "only {reading} partitions answer reads");
+    }
+
     /// Waits long enough for a failover. Exactly this many partitions must then settle a transfer
     /// through these gateways, and at least as many must answer a read. Returns how many do that.
     fn expect_served(&mut self, gateways: Nodes, partitions: usize) -> usize {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use config::{Cluster, Node, Policy, PolicyFile, Site};
-use ledger::{ArchiveOffset, Partition};
+use ledger::{AfterLoss, ArchiveOffset, Partition};
 use serde::{Deserialize, Serialize};
 use server::Service;
 use service::StandbyPosition;
@@ -185,7 +185,9 @@ impl Host<'_> {
             side_by_side(images.into_iter().zip(&*books.archives), |(image, archive)| {
                 let mut partition = Partition::from(image.complete());
                 if plan.predecessor.loss != config::Loss::Nothing {
-                    partition.begin_after_loss(plan.keeps_two_person);
+                    let keeps_two_person = plan.keeps_two_person;
+                    partition
+                        .begin_after_loss(AfterLoss { keeps_two_person, pauses_payments: true });
                 }
                 let log = server::restored_log(self.cluster, partition.id())?;
                 Ok(dir.write_checkpoint(log, partition.image(), archive)?)

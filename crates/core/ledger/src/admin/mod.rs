@@ -17,7 +17,7 @@
 //! | `oversight`, `proposals` | The two-person rule, and what two operators have agreed on |
 //! | `after_loss` | What a ledger withdraws when it may have lost some of these acts |
 
-mod after_loss;
+pub(crate) mod after_loss;
 pub(crate) mod archived_log;
 pub(crate) mod audit_log;
 pub(crate) mod change;
@@ -138,6 +138,7 @@ impl Admin {
             Command::StandbyCut(tag) => Some(Directive::StandbyCut(tag)),
             Command::Upgrade(ref upgrade) => Some(Directive::Upgrade(upgrade.rules)),
             Command::BeginWithTwoPerson => Some(Directive::BeginWithTwoPerson),
+            Command::ConfirmBlocks(_, confirmation) => Some(Directive::ConfirmBlocks(confirmation)),
             _ => {
                 let (origin, op, absent_below) = command.admin_op()?;
                 // A retry that came after the switch may have been told that a transfer has its ID.
@@ -194,6 +195,9 @@ impl Admin {
                 Command::Uploaded(uploaded) => books.note_upload(*uploaded),
                 Command::BlockOwn(origin, request) => events.push(books.block_own(origin, request)),
                 Command::RenewOwn(origin, request) => events.push(books.renew_own(origin, request)),
+                Command::ConfirmBlocks(origin, confirmation) if is_admin => {
+                    events.push(self.take_confirmation(books, origin, confirmation));
+                }
                 Command::Note(origin, note, absent_below) if oversees => {
                     events.push(self.write_note(books, origin, *note, absent_below));
                 }
@@ -239,6 +243,10 @@ impl Admin {
                     None
                 }
                 Directive::ByOperator(..) => None,
+                Directive::ConfirmBlocks(confirmation) => {
+                    books.confirm(confirmation);
+                    None
+                }
                 Directive::LowerLimit(id, account, limit, round) => {
                     if books.accounts.get(account).is_some_and(|row| row.limit < limit) {
                         Some(Report::NeedsApproval(id, round))
@@ -266,6 +274,11 @@ impl Admin {
         let change = *source;
         if change.account().is_some_and(|it| books.placement().of_account(it) != books.id()) {
             return None;
+        }
+        if let Change::Fund(account, _) | Change::Withdraw(account, _) = change
+            && books.is_paused(account)
+        {
+            return Some(Report::Undecided(id));
         }
         let checked = self.check_change(books, change);
         let outcome = if checked.is_ok() { Told::Succeeded } else { Told::Declined };

@@ -5,6 +5,7 @@
 //! | `booking` | The only two ways in which a balance is written. Start here |
 //! | `account_table`, `account_index`, `directory` | The accounts, by number and by member |
 //! | `blocking`, `quotas` | What members may do to their own accounts |
+//! | `pause` | Whose payments wait after a loss |
 //! | `dedup_window`, `payments`, `basis` | The latest decisions |
 //! | `holds`, `incoming` | The open holds, and the room that they reserve in the accounts that they will credit |
 //! | `new_records` | The records that are on their way to the archive |
@@ -26,6 +27,7 @@ pub(crate) mod holds;
 pub(crate) mod incoming;
 pub(crate) mod mandates;
 pub(crate) mod new_records;
+pub(crate) mod pause;
 pub(crate) mod payments;
 pub(crate) mod quotas;
 mod runs_by_account;
@@ -50,6 +52,7 @@ use crate::books::holds::HeldFunds;
 use crate::books::incoming::Incoming;
 use crate::books::mandates::Mandates;
 use crate::books::new_records::NewRecords;
+use crate::books::pause::Pause;
 use crate::books::payments::Payments;
 use crate::books::skip_links::SkipLinks;
 use crate::positions::Positions;
@@ -100,6 +103,9 @@ pub(crate) struct State {
     /// See [`Books::has_paused_openings_of`].
     #[serde(skip)]
     pub paused_openings: BTreeSet<MemberId>,
+    /// It is `None` unless payments wait after a loss.
+    #[serde(skip)]
+    pub pause: Option<Pause>,
     /// The legs that operators have asked for in the running epoch. It is empty between epochs, and is not stored.
     #[serde(skip)]
     pub operators_legs: BTreeSet<(PaymentKind, Transfer)>,
@@ -126,6 +132,7 @@ impl State {
             watermark: Watermark::default(),
             incoming: None,
             paused_openings: BTreeSet::new(),
+            pause: None,
             operators_legs: BTreeSet::new(),
         }
     }

@@ -32,8 +32,8 @@ use crate::messages::receipt::{EpochChecksums, Seal};
 use crate::messages::shared::SharedBody;
 use crate::passes::transfers::{self, Route};
 use crate::{
-    Answers, AuditLog, Command, Divergence, Entry, Epoch, Event, ExecutionDigest, Partition,
-    PassMessage, Receipt, Step,
+    AfterLoss, Answers, AuditLog, Command, Divergence, Entry, Epoch, Event, ExecutionDigest,
+    Partition, PassMessage, Receipt, Step,
 };
 
 #[derive(Debug)]
@@ -58,7 +58,7 @@ pub struct Executor {
     #[cfg(feature = "simulation")]
     pub(crate) corrupts_next_verdict: bool,
     /// See [`Self::note_loss_after`].
-    losses: Vec<(Epoch, bool)>,
+    losses: Vec<(Epoch, AfterLoss)>,
     /// See [`Self::note_answers`].
     answers: Vec<(Epoch, Arc<Answers>)>,
 }
@@ -155,8 +155,8 @@ impl Executor {
 
     /// Has [`Partition::begin_after_loss`] called as the epoch after this one begins. It must come before
     /// any entry of a later epoch.
-    pub fn note_loss_after(&mut self, epoch: Epoch, keeps_two_person: bool) {
-        self.losses.push((epoch, keeps_two_person));
+    pub fn note_loss_after(&mut self, epoch: Epoch, loss: AfterLoss) {
+        self.losses.push((epoch, loss));
     }
 
     /// Lets no outcome in this epoch contradict the answers. It must come before any entry of that epoch or
@@ -287,8 +287,8 @@ impl Executor {
                 return Ok(Advance::Blocked);
             };
             let finished = self.partition.epoch();
-            for (_, keeps_two_person) in self.losses.extract_if(.., |it| it.0 == finished) {
-                self.partition.begin_after_loss(keeps_two_person);
+            for (_, loss) in self.losses.extract_if(.., |it| it.0 == finished) {
+                self.partition.begin_after_loss(loss);
             }
             let answers = self.answers.extract_if(.., |it| it.0 == entry.epoch).map(|it| it.1);
             self.partition.books.answers = BindingAnswers::new(self.partition.placement(), answers);

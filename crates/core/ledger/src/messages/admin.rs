@@ -1,8 +1,8 @@
 //! What the admin partition and the others tell each other with their votes.
 
 use model::{
-    AccountId, AdminAction, AdminOpId, Approval, Attribution, AuditAction, CutTag, CutoffTotals,
-    OverdraftLimit, PaymentKind, Refusal, Rules, Transfer, VerifyId,
+    AccountId, AdminAction, AdminOpId, Approval, Attribution, AuditAction, Confirmation, CutTag,
+    CutoffTotals, OverdraftLimit, PaymentKind, Refusal, Rules, Transfer, VerifyId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,7 @@ pub(crate) enum Directive {
     LowerLimit(AdminOpId, AccountId, OverdraftLimit, u8),
     BeginWithTwoPerson,
     StandbyCut(CutTag),
+    ConfirmBlocks(Confirmation),
 }
 
 /// What a partition tells the admin partition in the epoch after that. A change that was made needs
@@ -38,6 +39,7 @@ pub(crate) enum Report {
     Act(Box<(Attribution, Option<Approval>, AuditAction)>),
     /// A [`Directive::LowerLimit`] would have raised the limit, and was left out.
     NeedsApproval(AdminOpId, u8),
-    /// The change was left out, because its result would contradict [what the operator was told](crate::Told).
+    /// The change was left out, because its result would contradict [what the operator was told](crate::Told),
+    /// or because it would move the money of a member that is paused.
     Undecided(AdminOpId),
 }

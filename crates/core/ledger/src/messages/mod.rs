@@ -181,6 +181,8 @@ pub(crate) enum CreditVote {
     AcceptForPayee(MemberId),
     /// Likewise for a later leg, whose account this member has blocked.
     AcceptUnlessPayeeIs(MemberId),
+    /// The account's member is paused, so the request stays undecided whatever else holds.
+    Paused,
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -318,4 +320,6 @@ pub(crate) enum Quote {
         most: i128,
     },
     Decline(DeclineReason),
+    /// As [`CreditVote::Paused`].
+    Paused,
 }

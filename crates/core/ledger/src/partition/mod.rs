@@ -14,7 +14,9 @@ use model::{ArchiveBatch, ArchiveOffset, PartitionId, Placement};
 use crate::books::State;
 use crate::books::account_table::AccountTable;
 use crate::stored::StoredState;
-use crate::{Admin, BackupCut, Books, ExecutionDigest, StandbyCut, Uploaded, VerifyImage};
+use crate::{
+    Admin, AfterLoss, BackupCut, Books, ExecutionDigest, StandbyCut, Uploaded, VerifyImage,
+};
 
 /// One replica's copy of a partition. It reads as its [`Books`].
 #[derive(Debug)]
@@ -69,10 +71,9 @@ impl Partition {
         StoredState { books: self.books.state.clone(), admin: self.admin.clone() }
     }
 
-    /// Withdraws what a lost act could have ended. `keeps_two_person` says that the two-person rule is
-    /// known to have been on.
-    pub fn begin_after_loss(&mut self, keeps_two_person: bool) {
-        self.admin.begin_after_loss(&mut self.books, keeps_two_person);
+    /// Withdraws what a lost act could have ended.
+    pub fn begin_after_loss(&mut self, loss: AfterLoss) {
+        self.admin.begin_after_loss(&mut self.books, loss);
     }
 
     /// Whether a corrupt account or decision has been met. Ask after reading one, and before showing it.

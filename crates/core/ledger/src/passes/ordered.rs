@@ -80,6 +80,9 @@ impl Books {
                 let Some(row) = row.filter(|_| !transfer.is_reservation()) else {
                     return Quote::Decline(DeclineReason::UnknownAccount);
                 };
+                if self.is_paused(transfer.debit) {
+                    return Quote::Paused;
+                }
                 let account = self.accounts.row(row).account(&self.state.suspended);
                 let most = account.balance.spendable(account.limit) - self.held(account.id);
                 let rivals = wanted[&transfer.debit] - own[&transfer.debit];
@@ -125,6 +128,7 @@ impl Books {
         let allows = |it| self.answers.allow(|| Intent::Payment(transfer.into()), it);
         let reason = match (quote, credit_vote) {
             (Quote::Decline(reason), _) => reason,
+            (Quote::Paused, _) | (_, CreditVote::Paused) => return None,
             (Quote::Funds { most, .. }, _) if needed > most => {
                 if is_v5 && needed <= most + tally.other_credits(transfer.debit) {
                     return None;

@@ -27,8 +27,8 @@
 use std::collections::BTreeSet;
 
 use model::{
-    AccountId, DeclineReason, Notice, Payment, PaymentKind, PaymentStep, Placement, Rules,
-    StepAction, StepDecision, StepOutcome,
+    AccountId, DeclineReason, Notice, PausedSide, Payment, PaymentKind, PaymentStep, Placement,
+    Rules, StepAction, StepDecision, StepOutcome,
 };
 
 use crate::books::account_table::Row;
@@ -44,7 +44,9 @@ use crate::{
 /// A step of this partition's entry, with the votes on it.
 pub(crate) struct Ballot<'a> {
     request: &'a StepRequest,
+    /// Whether its key is new, and nothing bars or pauses it.
     is_new: bool,
+    paused: Option<PausedSide>,
     /// The first decline among its legs, or else any postponement.
     legs: LegsVote,
     /// The outcome of a post or a void, once the holds have been ended.
@@ -88,6 +90,10 @@ impl Books {
             for (place, request) in requests.steps.iter().flat_map(|it| &it.legs).enumerate() {
                 let PaymentStep { payment: Payment { id, legs, .. }, action } = &request.step;
                 let leg = request.leg().ok_or(Divergence::Message)?;
+                if self.is_paused(leg.credit) {
+                    votes.steps.get_or_insert_default().legs.push(CreditVote::Paused);
+                    continue;
+                }
                 // Legs to one account that fit only one at a time would be postponed for ever.
                 let together = legs.total_to(leg.credit).unwrap_or(leg.amount);
                 let account = if *action == StepAction::Post && leg.credit != legs.first().credit {
@@ -182,6 +188,7 @@ impl Books {
         let is_new = *votes[home].steps.as_ref()?.keys.get(counted[home].0)?;
         let is_new = is_new && !self.mandates.bars(request.origin);
         counted[home].0 += 1;
+        let mut paused = self.is_paused(payment.debit).then_some(PausedSide::Debit);
         for voter in payment.credit_partitions(self.placement()).map(|it| it.index()) {
             let vote = match *votes[voter].steps.as_ref()?.legs.get(counted[voter].1)? {
                 CreditVote::AcceptForPayee(owner) => {
@@ -194,13 +201,19 @@ impl Books {
                 CreditVote::Accept | CreditVote::AcceptUnlessPayeeIs(_) => LegsVote::Accept,
                 CreditVote::Decline(reason) => LegsVote::Decline(reason),
                 CreditVote::Postpone => LegsVote::Postpone,
+                CreditVote::Paused => {
+                    paused.get_or_insert(PausedSide::Credit);
+                    LegsVote::Postpone
+                }
             };
             counted[voter].1 += 1;
             if vote != LegsVote::Accept && !matches!(legs, LegsVote::Decline(_)) {
                 legs = vote;
             }
         }
-        Some(Ballot { request, is_new, legs, ending: None })
+        let paused =
+            paused.filter(|_| is_new && !matches!(request.step.action, StepAction::Void(_)));
+        Some(Ballot { request, is_new: is_new && paused.is_none(), paused, legs, ending: None })
     }
 
     fn is_overdue(&self, (expires, _): HoldKey) -> bool {
@@ -255,7 +268,7 @@ impl Books {
     /// Decides a step unless that has been done, and passes its outcome on. Returns whether it has one.
     pub(crate) fn decide_step(
         &mut self,
-        Ballot { request, is_new, legs, ending }: Ballot,
+        Ballot { request, is_new, paused, legs, ending }: Ballot,
         is_in_turn: bool,
         verdicts: &mut [Verdicts],
         events: &mut Vec<Event>,
@@ -273,6 +286,9 @@ impl Books {
         }
         events.push(match outcome {
             Some(outcome) => Event::StepDecided(origin, self.decision(*step, outcome).into()),
+            None if is_in_turn && let Some(side) = paused => {
+                Event::Paused(origin, step.payment.id, side)
+            }
             None => Event::Undecided(origin, step.payment.id, self.epoch().next()),
         });
         Ok(outcome.is_some())

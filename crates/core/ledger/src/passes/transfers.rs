@@ -17,14 +17,14 @@ use std::collections::BTreeMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashSet;
 use model::{
-    AccountId, Amount, Decision, DeclineReason, Outcome, PartitionId, Placement, Rules, StepKey,
-    Timestamp, Transfer,
+    AccountId, Amount, Decision, DeclineReason, Outcome, PartitionId, PausedSide, Placement, Rules,
+    StepKey, Timestamp, Transfer,
 };
 
 use crate::books::account_table::RowNumber;
 use crate::books::booking::{PostingSource, book};
 use crate::messages::receipt::ReceiptChecksums;
-use crate::messages::{CreditVote, Debit, Requests, Verdicts, Votes};
+use crate::messages::{CreditVote, Debit, Quote, Requests, Verdicts, Votes};
 use crate::passes::ordered::Tally;
 use crate::passes::{position, steps};
 use crate::{
@@ -205,6 +205,7 @@ impl Books {
             let vote = |((place, transfer), row): ((_, &Transfer), _)| match self
                 .room_for(transfer.amount, row)
             {
+                _ if self.is_paused(transfer.credit) => CreditVote::Paused,
                 Ok(room) => {
                     if room < total {
                         let (Transfer { credit: account, amount, .. }, claimant) =
@@ -310,14 +311,20 @@ impl Books {
             let is_new = votes[id].ids.get(verdicts[id].ids.len());
             let credit_vote = votes[credit].credits.get(verdicts[credit].credits.len());
             let (&is_new, &credit_vote) = is_new.zip(credit_vote).ok_or(Divergence::Message)?;
+            let quote = |debit: PartitionId| {
+                let quote = votes[debit.index()].quotes.get(verdicts[debit.index()].debits.len());
+                quote.map(|&quote| (debit.index(), quote)).ok_or(Divergence::Message)
+            };
+            let quoted = route.debit.map(quote).transpose()?;
 
-            let may_run = is_new && is_in_turn && !self.mandates.bars(origin);
+            let is_due = is_new && is_in_turn && !self.mandates.bars(origin);
+            let paused = self.paused_side(&transfer, quoted.map(|(_, quote)| quote), credit_vote);
+            let may_run = is_due && paused.is_none();
             if may_run {
                 self.mark_if_operators(origin, || transfer.into(), &mut verdicts);
             }
-            let outcome = if let Some(debit) = route.debit.map(PartitionId::index) {
-                let quote = votes[debit].quotes.get(verdicts[debit].debits.len());
-                let ballot = (*quote.ok_or(Divergence::Message)?, credit_vote);
+            let outcome = if let Some((debit, quote)) = quoted {
+                let ballot = (quote, credit_vote);
                 let outcome = may_run.then(|| self.decide_ordered(transfer, ballot, &mut tally));
                 verdicts[debit].debits.push(outcome.flatten());
                 outcome.flatten()
@@ -335,11 +342,33 @@ impl Books {
                 Some(outcome) => events.extend(std::iter::once_with(|| {
                     Event::Decided(origin, Decision { transfer, outcome, time })
                 })),
+                None if is_due && let Some(side) = paused => {
+                    events.push(Event::Paused(origin, transfer.id, side))
+                }
                 None => events.push(Event::Undecided(origin, transfer.id, entry.epoch)),
             }
         }
         self.report_operators_steps(entry, &events[first_event..]);
         Ok(verdicts)
+    }
+
+    /// Only an ordered transfer has a quote. A funding's reservation debits and credits nobody, whichever
+    /// accounts it names.
+    #[inline]
+    fn paused_side(
+        &self,
+        transfer: &Transfer,
+        quote: Option<Quote>,
+        credit: CreditVote,
+    ) -> Option<PausedSide> {
+        let side = if quote
+            .map_or_else(|| self.is_paused(transfer.debit), |quote| quote == Quote::Paused)
+        {
+            PausedSide::Debit
+        } else {
+            (credit == CreditVote::Paused).then_some(PausedSide::Credit)?
+        };
+        (!transfer.is_reservation()).then_some(side)
     }
 
     pub(crate) fn list_if_declined(&mut self, transfer: Transfer, outcome: Option<Outcome>) {
@@ -379,7 +408,7 @@ impl Books {
                 Some(Outcome::Settled)
             }
             CreditVote::Decline(reason) => decline(reason),
-            CreditVote::Postpone => None,
+            CreditVote::Postpone | CreditVote::Paused => None,
             // Only a post gets these votes.
             CreditVote::AcceptForPayee(_) | CreditVote::AcceptUnlessPayeeIs(_) => None,
         }

@@ -51,13 +51,14 @@ impl Serialize for StoredState {
             out.serialize_element(&(&books.incoming, &admin.voting_keys))?;
         }
         out.serialize_element(&(&books.paused_openings, admin.awaits_two_person))?;
+        out.serialize_element(&books.pause)?;
         out.end()
     }
 }
 
 impl StoredState {
     /// The version of the encoding that checkpoints and backup cuts are written in.
-    pub const VERSION: u8 = 18;
+    pub const VERSION: u8 = 19;
     const OLDEST_VERSION: u8 = 15;
 
     /// Reads a state of this version. A field that the version lacks gets its default.
@@ -86,6 +87,9 @@ impl StoredState {
         }
         if version >= 18 {
             (books.paused_openings, admin.awaits_two_person) = decoder.take()?;
+        }
+        if version >= 19 {
+            books.pause = decoder.take()?;
         }
         Ok(Self { books, admin })
     }

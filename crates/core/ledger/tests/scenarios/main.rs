@@ -12,6 +12,7 @@ mod members;
 mod old_records;
 mod ordered;
 mod oversight;
+mod pause;
 mod payments;
 mod proofs;
 mod random;

@@ -170,7 +170,9 @@ fn a_loss_that_takes_the_rules_back_brings_the_two_person_rule_back_with_them() 
         let mut bank = Bank::under(Rules::V3, &[(0, 0)]);
         bank.finish();
         for partition in bank.placement.all() {
-            bank.replica_mut(partition).executor.partition_mut().begin_after_loss(was_on);
+            bank.replica_mut(partition).executor.partition_mut().begin_after_loss(
+                meridian_ledger::AfterLoss { keeps_two_person: was_on, pauses_payments: true },
+            );
         }
         let checkpoints = bank.checkpoints();
         bank.restart(checkpoints);

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Acts, AdminAction, AdminOpId, AdminOutcome, Approval, Attribution, Change,
-    CutoffNumber, MemberId, Opening, Payment, PostingCause, ProposalNumber, Refusal, Rules,
-    StepAction, StepOutcome, Timestamp,
+    Confirmation, CutoffNumber, MemberId, Opening, Payment, PostingCause, ProposalNumber, Refusal,
+    Rules, StepAction, StepOutcome, Timestamp,
 };
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -61,6 +61,8 @@ pub enum AuditAction {
     },
     Approved(ProposalNumber),
     Cancelled(ProposalNumber),
+    /// The one act that is recorded even if a member has made it.
+    ConfirmedBlocks(Confirmation),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

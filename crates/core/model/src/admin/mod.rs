@@ -3,6 +3,7 @@
 pub mod admin_op;
 pub(crate) mod audit_entry;
 pub mod change;
+pub mod confirmation;
 pub mod cutoff;
 pub mod operator;
 pub mod proposal;

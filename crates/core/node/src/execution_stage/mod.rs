@@ -113,6 +113,10 @@ impl ExecutionStage {
         self.offloading.add_to(&mut status, topology, outbox.now);
         for ledger in self.replicas.values().map(Replica::ledger) {
             let overdue = ledger.next_expiry().map_or(0, |it| ledger.time().0.saturating_sub(it.0));
+            let members = ledger.unconfirmed_members().map(|member| member.get()).collect();
+            status
+                .unconfirmed
+                .add(service::Unconfirmed { operators: ledger.awaits_operators_word(), members });
             status.holds.open += ledger.hold_count() as u64;
             status.holds.overdue_ms = status.holds.overdue_ms.max(overdue);
         }

@@ -5,11 +5,15 @@
 //!
 //! 1. If the audit log has the ID, that is the answer. Rules 1 let a transfer use the ID of a funding, and
 //!    a retry of that funding must not get a conflict, or the operator would fund the account again.
+//!    If the account's member is paused after a loss, the call ends here, before it has used the ID.
 //! 2. From rules 2, the gateway logs a reservation of the ID. If a transfer has it, that is a conflict.
 //! 3. It logs the funding like any other admin operation. If it has skipped the reservation, and the rules
 //!    have been switched since, that stays undecided, and it begins again.
 
-use ledger::{AdminOp, AuditLog, CallRef, PartitionId, Placement, Rules, StepKey, Transfer};
+use ledger::{
+    AccountId, AdminAction, AdminOp, AuditLog, CallRef, Change, PartitionId, PausedSide, Placement,
+    Rules, StepKey, Transfer,
+};
 use serde::Serialize;
 use service::{Caller, Reply};
 
@@ -40,13 +44,26 @@ impl FundingTask {
         }
     }
 
+    /// The account whose money it moves, and that account's side.
+    fn money(&self) -> (AccountId, PausedSide) {
+        match self.op.action {
+            AdminAction::Change(Change::Fund(account, _)) => (account, PausedSide::Credit),
+            AdminAction::Change(Change::Withdraw(account, _)) => (account, PausedSide::Debit),
+            other => unreachable!("{other:?} is no funding"),
+        }
+    }
+
     pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
         test(AuditLog::ADMIN_PARTITION)
+            || self.question.is_some() && test(self.placement.of_account(self.money().0))
             || self.reservation.as_ref().is_some_and(|it| it.involves(test))
     }
 
     pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
         match (&self.question, &mut self.reservation) {
+            (&Some(Query::IsPaused(account)), _) => {
+                outbox.read(self.placement.of_account(account), origin, Query::IsPaused(account))
+            }
             (Some(question), _) => outbox.read(AuditLog::ADMIN_PARTITION, origin, question.clone()),
             (None, Some(reservation)) => reservation.start(origin, outbox),
             (None, None) => self.funding.start(origin, outbox),
@@ -70,8 +87,15 @@ impl FundingTask {
             _ if is_last_round || matches!(response, Response::AdminOpFinished(..)) => {
                 return self.funding.on_response(response, origin, outbox);
             }
+            Response::IsPaused(is_paused) => {
+                self.question.take_if(|question| matches!(question, Query::IsPaused(_)))?;
+                if is_paused {
+                    return Some(Reply::Retry(self.money().1.into()));
+                }
+            }
             Response::AdminOpUnknown(rules, _) => {
-                self.question.take()?;
+                self.question.take_if(|question| matches!(question, Query::AdminOp(_)))?;
+                self.question = Some(Query::IsPaused(self.money().0));
                 if self.reservation.take_if(|_| rules < Rules::V2).is_some() {
                     self.funding = AdminTask::write(Write::UnreservedFunding(self.op.clone()));
                 }

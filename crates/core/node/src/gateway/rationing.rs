@@ -84,6 +84,8 @@ impl Growth {
             )),
             // An odd revision blocks, and no command makes revision 0.
             Command::BlockOwn(_, it) if it.revision % 2 == 1 || it.revision == 0 => Self::Bounded,
+            // Only news writes a record, so there are at most two for each member after each loss.
+            Command::ConfirmBlocks(..) => Self::Bounded,
             // It writes no record.
             Command::RenewOwn(..) => Self::Bounded,
             Command::BlockOwn(_, it) => Self::UnlessReplay(Probe::HasRevision(*partition, *it)),

@@ -108,6 +108,7 @@ impl StepTask {
             Response::Busy(_) if !self.has_logged => {
                 return Some(Reply::Retry(RetryReason::Overloaded));
             }
+            Response::Paused(_, side) => return Some(Reply::Retry(side.into())),
             // The step was logged after the call arrived, so its epoch serves as a barrier's would.
             Response::Undecided(_, epoch) if Some(epoch) > self.fresh_after => {
                 let (id, follow_up) = self.goal.asked();

@@ -1,8 +1,8 @@
 //! The steps of each kind of call.
 
 use ledger::{
-    AccountId, AuditLog, CallRef, Command, MemberId, Opening, OpeningBatch, OpeningResult,
-    PartitionId, Rules,
+    AccountId, AuditLog, CallRef, Command, Confirmation, MemberId, Opening, OpeningBatch,
+    OpeningResult, OwnChange, PartitionId, Rules,
 };
 use serde::Serialize;
 use service::{
@@ -63,6 +63,7 @@ pub(super) enum Task {
     /// Any partition can log the question. Each member has its own, which spreads the load.
     Position(Sealed<MemberId>, PartitionId),
     OwnAccount(Sealed<OwnAccountTask>),
+    ConfirmBlocks(Sealed<Confirmation>),
     Operator(Box<OperatorTask>),
     /// A task that must not start until these rules are known to be in force. The ledger would leave a
     /// step undecided, and would use a change's ID up for its refusal. The task is taken when it starts.
@@ -159,6 +160,13 @@ impl Task {
                     Self::Step(Box::new(StepTask::new(id, it, caller, *placement).into()))
                 }
             }),
+            Call::ConfirmBlocks(confirmation) => match caller {
+                Caller::Operator => Ok(Self::ConfirmBlocks(confirmation.into())),
+                Caller::Member(member) if confirmation.member() == Some(member) => {
+                    Ok(Self::ConfirmBlocks(Confirmation::Own(member).into()))
+                }
+                Caller::Member(_) => Err(Reply::Forbidden),
+            },
             Call::Member(member, _) if !caller.acts_for(member) => Err(Reply::Forbidden),
             Call::Member(member, call) => Self::of_member(member, *call, config),
             Call::Status | Call::ChangeMachines(_) => {
@@ -209,6 +217,7 @@ impl Task {
             | Self::Funding(_)
             | Self::Step(_)
             | Self::OwnAccount(_)
+            | Self::ConfirmBlocks(_)
             | Self::Gated(_, None) => small(1),
         }
     }
@@ -231,7 +240,9 @@ impl Task {
             Self::Balance { partition, .. } => test(*partition),
             Self::Query(query) => query.involves(&test),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
-            Self::Admin(_) | Self::Gated(..) => test(AuditLog::ADMIN_PARTITION),
+            Self::Admin(_) | Self::ConfirmBlocks(_) | Self::Gated(..) => {
+                test(AuditLog::ADMIN_PARTITION)
+            }
             Self::Proposal(task) => task.involves(test),
             Self::Funding(task) => task.unchecked().involves(test),
             Self::Step(task) => task.unchecked().involves(test),
@@ -262,6 +273,8 @@ impl Task {
                 outbox.log(partition, Command::Position(origin, *member))
             }
             Self::OwnAccount(task) => task.start(origin, outbox),
+            Self::ConfirmBlocks(confirmation) => outbox
+                .log(AuditLog::ADMIN_PARTITION, Command::ConfirmBlocks(origin, **confirmation)),
             Self::Operator(task) => task.start(origin, outbox),
             Self::Gated(..) => outbox.read(AuditLog::ADMIN_PARTITION, origin, Query::Rules),
         }
@@ -323,6 +336,10 @@ impl Task {
             }
             (Self::OwnAccount(task), Response::ChangedOwn(it, revision)) => {
                 task.change(|task| task.on_change(it, revision, origin, outbox))
+            }
+            (Self::ConfirmBlocks(_), Response::ChangedOwn(change, _)) => {
+                let replayed = change != OwnChange::Made;
+                Some(MemberReply::Changed { replayed, block_revision: None }.into())
             }
             (Self::Admin(task), response) => {
                 task.change(|it| it.on_response(response, origin, outbox))

@@ -202,7 +202,9 @@ async fn send(client: &Client, part: Batch<PaymentStep>) -> Result<Answers, Ledg
         let obstacle = client.obstacle(part.transfers.iter().zip(&answers)).await?;
         obstacle.map(|answer| answer.map_or_else(Stop::Unanswered, |_| Stop::AtRefusal))
     } else {
-        first_unanswered(&answers).filter(|_| answers.iter().all(Result::is_err))
+        let is_outage =
+            answers.iter().all(|answer| answer.as_ref().is_err_and(|why| !why.is_paused));
+        first_unanswered(&answers).filter(|_| is_outage)
     };
     Ok((answers.into_iter().map(|answer| answer.map(as_plain)).collect(), stop))
 }

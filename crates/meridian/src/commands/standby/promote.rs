@@ -7,8 +7,8 @@ use config::{Cluster, Loss};
 use serde_json::json;
 
 use super::access::AccessArgs;
+use crate::commands::confirm_blocks::after_loss;
 use crate::commands::recover::ask_to_type;
-use crate::commands::restore::AFTER_LOSS;
 use crate::report::{Report, remark};
 
 const AFTER_HELP: &str = "\
@@ -157,7 +157,7 @@ fn report(promoted: &Cluster, plan: &Plan, filled: &[&str]) -> Report {
          3. Keep the old machines off, take a backup, and set up a new standby. docs/standby.md has every step.",
         plan.ledger,
         filled.join(", "),
-        if loss == Loss::Nothing { "" } else { AFTER_LOSS },
+        if loss == Loss::Nothing { String::new() } else { after_loss(plan.ledger) },
         promoted.file.display()
     );
     Report::new(&json, text)

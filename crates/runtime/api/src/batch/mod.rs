@@ -112,9 +112,10 @@ pub(crate) fn common_refusal<'a>(replies: impl Iterator<Item = &'a Reply>) -> Op
     let reasons: Vec<_> = replies.map(reason).collect::<Option<_>>()?;
     reasons.into_iter().min_by_key(|reason| match reason {
         RetryReason::OutcomeUnknown => 0,
-        RetryReason::RateLimited => 2,
-        RetryReason::NotStarted => 3,
-        _ => 1,
+        RetryReason::DebitPaused | RetryReason::CreditPaused => 1,
+        RetryReason::RateLimited => 3,
+        RetryReason::NotStarted => 4,
+        _ => 2,
     })
 }
 

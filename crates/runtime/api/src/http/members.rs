@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request};
 use axum::http::Uri;
-use ledger::{AccountId, Decline, MemberId};
+use ledger::{AccountId, Confirmation, Decline, MemberId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -108,6 +108,57 @@ async fn block_request(
     let seen = block_revision.map(|it| request::number("block_revision", Some(it), text::count));
     let (member, account) = path.map(|path| path.0).unwrap_or_default();
     Ok((member, text::account(&account)?, seen.transpose()?))
+}
+
+pub(super) async fn confirm_own(session: Caller, member: Segment, request: Request) -> Response {
+    request::empty_body(request).await?;
+    confirm(session, Confirmation::Member(text::member(&segment(member))?)).await
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ConfirmationRequest {
+    /// `operators` stands for the operators' blocks, suspensions and limits. `all` covers every member's
+    /// own blocks too, and ends the pause.
+    of: Whose,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+#[schemars(inline)]
+enum Whose {
+    Operators,
+    All,
+}
+
+pub(super) async fn confirm_many(session: Caller, request: Request) -> Response {
+    let ConfirmationRequest { of } = object(&request::body(request, SMALL_BYTES_MAX).await?)?;
+    let confirmation = match of {
+        Whose::Operators => Confirmation::Operators,
+        Whose::All => Confirmation::All,
+    };
+    confirm(session, confirmation).await
+}
+
+async fn confirm(session: Caller, confirmation: Confirmation) -> Response {
+    match session.call(Call::ConfirmBlocks(confirmation)).await {
+        Reply::Member(reply) if let MemberReply::Changed { replayed, .. } = *reply => {
+            Ok(Json(confirmed_json(replayed)))
+        }
+        other => Err(refusal(other).into()),
+    }
+}
+
+#[derive(JsonSchema, Serialize)]
+pub(super) struct Confirmed {
+    #[schemars(extend("enum" = ["done"]))]
+    outcome: &'static str,
+    /// True if it was confirmed already, or if no payment is paused.
+    replayed: bool,
+}
+
+pub fn confirmed_json(replayed: bool) -> Value {
+    sorted(Confirmed { outcome: "done", replayed })
 }
 
 async fn ask(session: Caller, member: &str, call: MemberCall) -> Response {

@@ -20,7 +20,7 @@ use wire::{Class, Problem, text};
 
 use super::pages::parameters;
 use super::response::refusal;
-use super::{Caller, ErrorResponse, SMALL_BYTES_MAX, request};
+use super::{Caller, ErrorResponse, request};
 use crate::json::{Act, Count, Time, sorted};
 
 type Response = Result<Json<Value>, ErrorResponse>;
@@ -57,12 +57,12 @@ pub(super) async fn propose(session: Caller, request: Request) -> Response {
 }
 
 pub(super) async fn approve(session: Caller, path: Number, request: Request) -> Response {
-    empty_body(request).await?;
+    request::empty_body(request).await?;
     answer(session, ProposalStep::Approve(number(path)?).into()).await
 }
 
 pub(super) async fn cancel(session: Caller, path: Number, request: Request) -> Response {
-    empty_body(request).await?;
+    request::empty_body(request).await?;
     answer(session, ProposalStep::Cancel(number(path)?).into()).await
 }
 
@@ -82,14 +82,6 @@ pub(super) struct ListParameters {
 pub(super) async fn list(session: Caller, uri: Uri) -> Response {
     let ListParameters { after } = parameters(&uri)?;
     answer(session, ProposalQuery::After(after).into()).await
-}
-
-async fn empty_body(request: Request) -> Result<(), Problem> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields {}
-    let Fields {} = request::object_or_empty(&request::body(request, SMALL_BYTES_MAX).await?)?;
-    Ok(())
 }
 
 fn number(path: Number) -> Result<ProposalNumber, Problem> {

@@ -294,3 +294,12 @@ pub(super) fn string<T>(
     })?;
     read(&text).map_err(|problem| problem.within(name))
 }
+
+/// Reads the body of a request that takes no field.
+pub(super) async fn empty_body(request: Request) -> Result<(), Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields {}
+    let Fields {} = object_or_empty(&body(request, super::SMALL_BYTES_MAX).await?)?;
+    Ok(())
+}

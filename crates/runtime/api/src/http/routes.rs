@@ -96,6 +96,10 @@ pub(super) fn all() -> Vec<Route> {
             members::unblock,
         )
         .types::<members::BlockRequest, members::OwnChangeResult>(),
+        post("/v1/members/{member}/blocks/confirm", ConfirmBlocks, members::confirm_own)
+            .types::<(), members::Confirmed>(),
+        post("/v1/blocks/confirm", Release, members::confirm_many)
+            .types::<members::ConfirmationRequest, members::Confirmed>(),
         post("/v1/accounts", OpenAccounts, super::open_accounts)
             .types::<request::OpeningsRequest, OpeningResults>(),
         get("/v1/accounts/{account}", ReadAccount, super::account).types::<(), AccountJson>(),

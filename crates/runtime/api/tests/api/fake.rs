@@ -363,6 +363,7 @@ impl State {
             moving: false,
             out_of_space: false,
             lost_ledger: None,
+            unconfirmed: Default::default(),
             holds: Default::default(),
             rules: None,
             nodes: vec![NodeStatus { name, site, up: true, ready: true, ..NodeStatus::default() }],

@@ -36,11 +36,9 @@ pub async fn exchange(
     connection: &Connection,
     batches: impl Stream<Item = Vec<proto::Call>> + Send + 'static,
 ) -> Streaming<proto::Replies> {
-    ledger!(connection)
-        .exchange(batches.map(|calls| proto::Calls { calls }))
-        .await
-        .unwrap()
-        .into_inner()
+    let mut request = tonic::Request::new(batches.map(|calls| proto::Calls { calls }));
+    request.metadata_mut().insert("meridian-ledger", connection.1.to_string().parse().unwrap());
+    ledger!(connection).exchange(request).await.unwrap().into_inner()
 }
 
 fn tagged(tag: u64, call: Call) -> proto::Call {

@@ -16,7 +16,7 @@ use wire::proto::{self, call, reply};
 
 use crate::fake::{Behaviour, CALLS_MAX, World, member, opening};
 use crate::grpc::exchange;
-use crate::{Connection, order, request};
+use crate::{Connection, order};
 
 pub const OPENAPI: &str = include_str!("../../../../../proto/openapi.json");
 const PROTO: &str = include_str!("../../../../../proto/meridian/v1/ledger.proto");
@@ -83,7 +83,9 @@ async fn a_heavy_call_counts_as_many_light_ones() {
             "SubmitTransfer" | "SubmitPayment" | "PostHold" | "VoidHold" | "ReturnTransfer" => {
                 ((CALLS_MAX * 4).div_ceil(5), 1)
             }
-            "ChangeOwnAccount" => ((CALLS_MAX * 4).div_ceil(5).next_multiple_of(4), 4),
+            "ChangeOwnAccount" | "ConfirmBlocks" => {
+                ((CALLS_MAX * 4).div_ceil(5).next_multiple_of(4), 4)
+            }
             "GetPosition" => (CALLS_MAX / 2, 4),
             "ListAccounts" | "ListDeclines" => (CALLS_MAX / 2, 16),
             "GetAccount" | "LookUpTransfer" => (CALLS_MAX / 2, 1),
@@ -180,6 +182,8 @@ pub fn body(path: &str) -> Value {
         "/v1/transfers/{id}/post" | "/v1/transfers/{id}/void" => json!({}),
         "/v1/members/{member}/accounts" => json!({ "account": "50" }),
         _ if path.ends_with("block") => json!({ "block_revision": 1 }),
+        "/v1/blocks/confirm" => json!({ "of": "all" }),
+        "/v1/members/{member}/blocks/confirm" => json!({}),
         "/v1/proposals" => json!({ "acts": ["an act"] }),
         _ if path.starts_with("/v1/proposals/") => json!({}),
         "/v1/cutoffs" => json!({ "id": ID }),
@@ -261,13 +265,19 @@ pub fn rpcs() -> Vec<(&'static str, Vec<u8>, Option<call::Kind>)> {
             proto::DeclinesQuery { member: 7, ..Default::default() },
         ),
         both("ChangeOwnAccount", Kind::OwnChange, own_change),
+        both(
+            "ConfirmBlocks",
+            Kind::ConfirmBlocks,
+            proto::BlockConfirmation { of: Some(proto::block_confirmation::Of::Member(7)) },
+        ),
         both("ListCutoffs", Kind::Cutoffs, proto::CutoffsQuery::default()),
     ]
 }
 
 pub async fn rpc(line: &Connection, name: &str, message: &[u8]) -> String {
     let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
-    let request = request("POST", &format!("/meridian.v1.Ledger/{name}"))
+    let request = line
+        .naming_ledger("POST", &format!("/meridian.v1.Ledger/{name}"))
         .header("content-type", "application/grpc");
     let response = line.0.clone().send_request(request.body(frame.into()).unwrap()).await.unwrap();
     let frame = axum::body::to_bytes(Body::new(response.into_body()), usize::MAX).await.unwrap();

@@ -1,11 +1,12 @@
 //! Converts the audit log's entries to and from protocol buffers.
 
 use model::{
-    Approval, Attribution, AuditAction, AuditEntry, CutoffNumber, MemberId, OpenedRange,
-    OpenedSums, OwnAct, PaymentKind, PaymentStep, StepAction, StepOutcome, Timestamp,
+    Approval, Attribution, AuditAction, AuditEntry, Confirmation, CutoffNumber, MemberId,
+    OpenedRange, OpenedSums, OwnAct, PaymentKind, PaymentStep, StepAction, StepOutcome, Timestamp,
 };
 
 use super::admin::{decode_change, decode_refusal, encode_change};
+use super::members::{decode_confirmation, encode_confirmation};
 use super::payments::{decode_payment, encode_payment};
 use super::{Numbered, decode_id, encode_id};
 use crate::proto;
@@ -82,6 +83,12 @@ fn encode_action(action: AuditAction) -> Action {
         }),
         AuditAction::Approved(proposal) => Action::Approved(proposal),
         AuditAction::Cancelled(proposal) => Action::Cancelled(proposal),
+        AuditAction::ConfirmedBlocks(Confirmation::Own(member)) => {
+            Action::ConfirmedOwnBlocks(member.get().into())
+        }
+        AuditAction::ConfirmedBlocks(confirmation) => {
+            Action::ConfirmedBlocks(encode_confirmation(confirmation))
+        }
     }
 }
 
@@ -155,5 +162,11 @@ fn decode_action(action: Action) -> Option<AuditAction> {
         },
         Action::Approved(proposal) => AuditAction::Approved(proposal),
         Action::Cancelled(proposal) => AuditAction::Cancelled(proposal),
+        Action::ConfirmedOwnBlocks(number) => {
+            AuditAction::ConfirmedBlocks(Confirmation::Own(member(number)?))
+        }
+        Action::ConfirmedBlocks(confirmation) => {
+            AuditAction::ConfirmedBlocks(decode_confirmation(confirmation).ok()?)
+        }
     })
 }

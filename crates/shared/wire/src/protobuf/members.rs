@@ -1,12 +1,15 @@
 //! Converts a member's calls about its own accounts to and from protocol buffers.
 
-use model::{Decline, Leg, LivePosition, MemberId, Quota, StepKey, Timestamp, Transfer};
+use model::{
+    Confirmation, Decline, Leg, LivePosition, MemberId, Quota, StepKey, Timestamp, Transfer,
+};
 use service::{AccountList, Call, Cursor, DeclineList, MemberCall, MemberReply};
 
 use super::pages::{cursor, page_limit, time_span};
 use super::payments::{optional, text};
 use super::{Numbered, decode_account, decode_transfer, encode_account, encode_id};
 use crate::Problem;
+use crate::proto::block_confirmation::{Empty, Of};
 use crate::proto::own_change::Action;
 use crate::proto::{self, call, reply};
 
@@ -68,6 +71,26 @@ pub(super) fn decode_own_change(change: proto::OwnChange) -> Result<Call, Proble
         (None, _) => return refuse("unknown_action", "this node does not support that change"),
     };
     call_of(change.member, call)
+}
+
+pub(super) fn encode_confirmation(confirmation: Confirmation) -> proto::BlockConfirmation {
+    let of = match confirmation {
+        Confirmation::Own(member) | Confirmation::Member(member) => Of::Member(member.get().into()),
+        Confirmation::Operators => Of::Operators(Empty {}),
+        Confirmation::All => Of::All(Empty {}),
+    };
+    proto::BlockConfirmation { of: Some(of) }
+}
+
+pub(super) fn decode_confirmation(
+    confirmation: proto::BlockConfirmation,
+) -> Result<Confirmation, Problem> {
+    match confirmation.of {
+        Some(Of::Member(member)) => Ok(Confirmation::Member(u64::from(member).try_into()?)),
+        Some(Of::Operators(_)) => Ok(Confirmation::Operators),
+        Some(Of::All(_)) => Ok(Confirmation::All),
+        None => Err(Problem::invalid("missing_field", "say whose blocks are restored")),
+    }
 }
 
 pub(super) fn encode_reply(reply: MemberReply) -> reply::Kind {

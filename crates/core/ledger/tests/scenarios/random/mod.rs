@@ -5,6 +5,7 @@
 //! must finish every epoch alike, and as the `naive` ledger does.
 
 mod naive;
+mod pause;
 mod recovery;
 mod reference;
 mod workload;
@@ -96,6 +97,8 @@ struct Cluster {
     dedup_window: usize,
     workload: Workload,
     career: Option<Career>,
+    /// The last epoch before payments are paused.
+    loss_after: Option<Epoch>,
     groups: Vec<Group>,
     /// Old messages that the network may deliver again, with their senders and receivers.
     echoes: Vec<(PartitionId, PartitionId, Step, PassMessage)>,
@@ -128,9 +131,18 @@ impl Cluster {
             ..Entry::default()
         }));
         let workload = Workload::new(rng.random(), placement, traffic);
-        let (echoes, seen) = Default::default();
-        let mut cluster =
-            Self { rng, placement, dedup_window, workload, career, groups, echoes, seen };
+        let (loss_after, echoes, seen) = Default::default();
+        let mut cluster = Self {
+            rng,
+            placement,
+            dedup_window,
+            workload,
+            career,
+            loss_after,
+            groups,
+            echoes,
+            seen,
+        };
         (0..STEPS).for_each(|_| cluster.step());
         // A step needs the answer to the one before it, so these runs are longer, and catch up often.
         for round in 0..if traffic.has_payments { 30 } else { 0 } {
@@ -287,6 +299,7 @@ impl Cluster {
         let mut replica = Replica::new(checkpoint.clone().into());
         replica.archive = archive;
         replica.restart(checkpoint.clone().into());
+        pause::announce(self.loss_after, &mut replica);
         nodes[node] = Node { replica, unstable: None, checkpoint };
     }
 
@@ -318,6 +331,7 @@ impl Cluster {
         for (id, group) in self.placement.all().zip(&self.groups) {
             let mut replica =
                 Replica::new(Partition::with_dedup_window(id, self.placement, self.dedup_window));
+            pause::announce(self.loss_after, &mut replica);
             while replica.take_entry(&group.log).unwrap() {}
             for end in &group.history[1..=group.receipted().0 as usize] {
                 while replica.advance().unwrap() == Advance::Sent {}
@@ -380,6 +394,9 @@ impl Cluster {
             let entries = self.groups.iter().flat_map(|group| &group.log);
             let times = entries.filter(|entry| entry.epoch.0 <= epoch as u64).map(|it| it.time);
             let time = times.max().unwrap_or_default();
+            if self.loss_after == Some(Epoch(epoch as u64 - 1)) {
+                naive.begin_after_loss();
+            }
             let answers = naive.execute(Epoch(epoch as u64), time, &commands, &memories);
             for ((id, group), answers) in self.placement.all().zip(&self.groups).zip(answers) {
                 let end = &group.history[epoch];

@@ -132,6 +132,7 @@ fn write_answer(event: &Event, bytes: &mut Vec<u8>) {
         Event::ChangedOwn(call, change, revision) => {
             append_encoded(&(9, call, change, revision), bytes)
         }
+        Event::Paused(call, id, side) => append_encoded(&(10, call, id, side), bytes),
     }
 }
 

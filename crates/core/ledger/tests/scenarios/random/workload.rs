@@ -262,7 +262,7 @@ impl Workload {
         account(self.rng.random_range(1..=ACCOUNTS))
     }
 
-    fn member(&mut self) -> MemberId {
+    pub fn member(&mut self) -> MemberId {
         self.pick([1, 2, 65_535]).try_into().unwrap()
     }
 

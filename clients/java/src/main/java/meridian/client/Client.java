@@ -55,6 +55,9 @@ public final class Client implements AutoCloseable {
   private static final String HELD_BACK =
       "it is held back, because an earlier transfer of its ordered batch has an unknown outcome";
 
+  private static final String PAUSED =
+      "%s: after a loss, it waits until blocks are confirmed; send the same request again later";
+
   private static final Wire.Reply BATCH_STOPPED =
       Wire.Reply.newBuilder()
           .setForbidden(
@@ -155,9 +158,22 @@ public final class Client implements AutoCloseable {
    * Accepts the new ledger that a {@link LedgerChanged} reported, so that later calls are sent to
    * it. An older ID is ignored. Calls, feeds and batches of transfers that began earlier still
    * fail.
+   *
+   * <p>After a loss, repeat your lost blocks next, and then call {@link #confirmBlocks}. Your
+   * payments are paused until you have.
    */
   public void acceptLedger(UUID id) {
     router.acceptLedger(Objects.requireNonNull(id, "id"));
+  }
+
+  /**
+   * Says that you have repeated your lost blocks in {@code ledger}. It is safe to repeat. It fails
+   * with {@link LedgerChanged} in any later ledger, which may have lost them again.
+   */
+  public CompletableFuture<Void> confirmBlocks(int member, UUID ledger) {
+    var call =
+        Wire.Call.newBuilder().setConfirmBlocks(Wire.BlockConfirmation.newBuilder().setMember(member));
+    return inLedger(ledger, pinned -> pinned.read(call, KindCase.OWN_CHANGED)).thenRun(() -> {});
   }
 
   /**
@@ -488,7 +504,7 @@ public final class Client implements AutoCloseable {
     var finals = new HashMap<Integer, CompletableFuture<PaymentOutcome>>();
     for (int i = 0; i < places.length; i++) {
       Wire.Reply reply = replies.get(i);
-      if (reply.hasRetry()) {
+      if (Finality.mustRetry(reply)) {
         pauseMillis = Math.max(pauseMillis, reply.getRetry().getRetryAfterMs());
       } else {
         finals.put(places[i], outcome(part.get(i), reply).exceptionally(Client::unknown));
@@ -560,6 +576,10 @@ public final class Client implements AutoCloseable {
 
   /** Returns the outcome that a node's final reply proves. This client must be pinned. */
   private CompletableFuture<PaymentOutcome> outcome(Message step, Wire.Reply reply) {
+    if (Finality.isPaused(reply)) {
+      String why = PAUSED.formatted(RetryCause.of(reply.getRetry()).why());
+      return CompletableFuture.completedFuture(new Outcome.Unknown(why));
+    }
     return isInDoubt(step, reply)
         .thenApply(yes -> yes ? new Outcome.Unknown(inDoubt(reply)) : Codec.paymentOutcome(reply));
   }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -114,8 +115,11 @@ final class Codec {
 
   /** Returns the replies to a batch of {@code count} transfers, of which at least one is final. */
   static List<Wire.Reply> batch(Wire.Reply reply, int count) {
-    List<Wire.Reply> replies = reply.getBatch().getRepliesList();
-    if (replies.size() != count || replies.stream().allMatch(Wire.Reply::hasRetry)) {
+    List<Wire.Reply> replies =
+        Finality.isPaused(reply)
+            ? Collections.nCopies(count, reply)
+            : reply.getBatch().getRepliesList();
+    if (replies.size() != count || replies.stream().allMatch(Finality::mustRetry)) {
       throw new MeridianException.NoAnswer(failure(reply).getMessage());
     }
     return replies;

@@ -46,9 +46,23 @@ enum Finality {
       default ->
           switch (reply.getRetry().getReason()) {
             case REASON_UNSPECIFIED, REASON_OUTCOME_UNKNOWN, UNRECOGNIZED -> IN_DOUBT;
-            default -> NOT_TAKEN;
+            default -> isPaused(reply) ? IN_DOUBT : NOT_TAKEN;
           };
     };
+  }
+
+  /**
+   * A pause lasts until people have acted, so retrying would only hold up the caller's other
+   * payments.
+   */
+  static boolean isPaused(Wire.Reply reply) {
+    var reason = reply.getRetry().getReason();
+    return reason == Wire.Retry.Reason.REASON_DEBIT_PAUSED
+        || reason == Wire.Retry.Reason.REASON_CREDIT_PAUSED;
+  }
+
+  static boolean mustRetry(Wire.Reply reply) {
+    return reply.hasRetry() && !isPaused(reply);
   }
 
   static String reasonOf(Wire.Reply refusal) {

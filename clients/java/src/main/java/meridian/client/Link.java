@@ -233,7 +233,7 @@ final class Link {
         continue;
       }
       attempt.ledger().doubts.close(attempt.call(), reply);
-      if (reply.hasRetry()) {
+      if (Finality.mustRetry(reply)) {
         attempt.cause().complete(RetryCause.of(reply.getRetry()));
       } else {
         attempt.answer().complete(reply);

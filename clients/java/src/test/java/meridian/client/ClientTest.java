@@ -842,6 +842,37 @@ class ClientTest {
   }
 
   @Test
+  void aPausedPaymentIsUnknownAtOnceAndHoldsUpNoOther() {
+    var paused = reply("retry { reason: REASON_CREDIT_PAUSED }");
+    home.script =
+        other.script =
+            call -> {
+              var replies = Wire.Replies.newBuilder();
+              for (Wire.Transfer row : call.getBatch().getTransfersList()) {
+                replies.addReplies(row.getDebit() == 9 ? paused : SETTLED);
+              }
+              return call.hasBatch() ? Wire.Reply.newBuilder().setBatch(replies).build() : paused;
+            };
+    var transfers = debitsOf(LongStream.rangeClosed(0, 1002).map(n -> n == 1001 ? 1 : 9));
+    assertInstanceOf(Outcome.Unknown.class, client.transfer(transfers.get(0)).join());
+    List<Outcome> outcomes = client.transferBatch(transfers, false);
+    assertEquals(1001, outcomes.indexOf(FRESHLY_SETTLED));
+    assertEquals(1002, outcomes.stream().filter(Outcome.Unknown.class::isInstance).count());
+    assertEquals(3, home.calls.size() + other.calls.size());
+  }
+
+  @Test
+  void blocksAreConfirmedOnlyInTheLedgerInWhichTheyWereRepeated() {
+    meetTheNewLedger();
+    client.acceptLedger(NEW);
+    other.script = call -> reply("own_changed {}");
+    assertInstanceOf(LedgerChanged.class, failureOf(client.confirmBlocks(7, OLD)));
+    client.confirmBlocks(7, NEW).join();
+    assertEquals(1, other.calls.size());
+    assertEquals(7, other.calls.get(0).getConfirmBlocks().getMember());
+  }
+
+  @Test
   void anUnblockThatWasDecidedOnInTheOldLedgerIsNotSentToTheNew() {
     meetTheNewLedger();
     client.acceptLedger(NEW);

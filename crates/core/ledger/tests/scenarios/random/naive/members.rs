@@ -1,10 +1,14 @@
 //! The calls with which a member reads its position and manages its accounts, in the naive ledger.
 
 use meridian_ledger::AccountStatus::Closed;
+use meridian_ledger::Confirmation::{All, Member, Operators, Own};
 use meridian_ledger::OwnChange::{
     AccountClosed, AlreadyMade, Made, MemberSuspended, NotEnabled, NotYours, OverQuota, Stale,
 };
-use meridian_ledger::{Command, Event, LivePosition, MemberId, OwnBlock, OwnChange, OwnOpening};
+use meridian_ledger::{
+    AccountId, Command, Confirmation, Event, LivePosition, MemberId, OwnBlock, OwnChange,
+    OwnOpening,
+};
 
 use super::{NaiveLedger, balance};
 
@@ -34,6 +38,32 @@ impl NaiveLedger {
         }
     }
 
+    pub fn begin_after_loss(&mut self) {
+        self.words = Some(Vec::new());
+        self.paused_openings.extend(self.quotas.keys());
+    }
+
+    /// Before a loss, everything counts as said.
+    fn has_heard(&self, word: Confirmation) -> bool {
+        self.words.as_ref().is_none_or(|words| words.contains(&word) || words.contains(&All))
+    }
+
+    fn is_confirmed(&self, member: MemberId) -> bool {
+        self.has_heard(Member(member)) || self.has_heard(Own(member)) && self.has_heard(Operators)
+    }
+
+    pub(super) fn is_paused(&self, id: AccountId) -> bool {
+        self.accounts.get(&id).is_some_and(|account| !self.is_confirmed(account.member))
+    }
+
+    pub(super) fn confirm(&mut self, word: Confirmation) -> OwnChange {
+        if self.has_heard(word) || word.member().is_some_and(|member| self.is_confirmed(member)) {
+            return AlreadyMade;
+        }
+        self.words.as_mut().unwrap().push(word);
+        Made
+    }
+
     fn grant(&mut self, opening @ OwnOpening { member, account }: OwnOpening) -> OwnChange {
         let used = self.granted.iter().filter(|it| it.member == member).count();
         let rival = self.granted.iter().find(|it| it.account == account);
@@ -42,6 +72,7 @@ impl NaiveLedger {
             (None, _) if self.suspended.contains(&member) => MemberSuspended,
             (Some(owner), _) | (_, Some(owner)) if owner == member => AlreadyMade,
             (Some(_), _) | (_, Some(_)) => NotYours,
+            _ if self.paused_openings.contains(&member) => OwnChange::Paused,
             _ if used >= self.quotas.get(&member).map_or(0, |&it| it as usize) => OverQuota,
             _ => {
                 self.granted.push(opening);

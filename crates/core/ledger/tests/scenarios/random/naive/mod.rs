@@ -10,8 +10,9 @@ use meridian_ledger::AccountStatus::{Blocked, Closed, Open, Suspended};
 use meridian_ledger::DeclineReason::{AccountBlocked, AccountClosed, UnknownAccount};
 use meridian_ledger::{
     Account, AccountId, AdminAction, AdminOp, AdminOpId, AuditAction, AuditLog, Balance, Change,
-    Command, DeclineReason, Epoch, Event, Leg, MemberId, MemberTotals, Opening, OpeningResult,
-    OwnOpening, PartitionId, Placement, Refusal, Rules, StepDecision, StepKey, Timestamp,
+    Command, Confirmation, DeclineReason, Epoch, Event, Leg, MemberId, MemberTotals, Opening,
+    OpeningResult, OwnOpening, PartitionId, Placement, Refusal, Rules, StepDecision, StepKey,
+    Timestamp,
 };
 
 pub use self::steps::Memory;
@@ -27,6 +28,9 @@ pub struct NaiveLedger {
     accounts: BTreeMap<AccountId, Account>,
     openings: BTreeMap<AccountId, Opening>,
     suspended: BTreeSet<MemberId>,
+    /// After a loss, the confirmations that were news.
+    words: Option<Vec<Confirmation>>,
+    paused_openings: BTreeSet<MemberId>,
     holds: Vec<StepDecision>,
     quotas: BTreeMap<MemberId, u32>,
     /// The accounts that members have been allowed to open.
@@ -68,6 +72,8 @@ impl NaiveLedger {
             accounts,
             openings,
             suspended,
+            words: None,
+            paused_openings: BTreeSet::new(),
             holds,
             quotas,
             granted,
@@ -121,6 +127,9 @@ impl NaiveLedger {
                         self.block(request),
                         Some(request.revision),
                     ));
+                }
+                if let Command::ConfirmBlocks(origin, word) = *command {
+                    answers.push(Event::ChangedOwn(origin, self.confirm(word), None));
                 }
                 if let Command::Open(origin, openings, _) = command {
                     answers.push(Event::Opened(
@@ -224,6 +233,7 @@ impl NaiveLedger {
                 return Err(Refusal::NotEnabled);
             }
             Change::SetQuota(member, accounts) => {
+                self.paused_openings.remove(&member);
                 return Ok(_ = self.quotas.insert(member, accounts));
             }
             _ => change.account().unwrap(),
@@ -268,10 +278,12 @@ impl NaiveLedger {
 
     pub fn check_audit_log(&self, admin: &crate::replica::Replica) {
         let (cutoffs, mut operations, mut opened) = (admin.cutoffs(), Vec::new(), 0);
+        let mut words = Vec::new();
         for entry in admin.audit_log() {
             match entry.action {
                 AuditAction::Opened(range) => opened += range.count as usize,
                 AuditAction::Upgraded { .. } => {}
+                AuditAction::ConfirmedBlocks(word) => words.push(word),
                 AuditAction::Changed { id, change, refusal } => {
                     operations.push((id, Done::Changed(change, refusal)))
                 }
@@ -287,6 +299,7 @@ impl NaiveLedger {
                 other => panic!("the audit log has {other:?}"),
             }
         }
+        assert_eq!(words, self.words.clone().unwrap_or_default());
         assert_eq!(
             (&operations, opened),
             (&self.operations, self.accounts.len() - self.granted.len())

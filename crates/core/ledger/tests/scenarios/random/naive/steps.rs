@@ -8,7 +8,7 @@ use meridian_ledger::StepAction::{Expire, Hold, Pay, Post, Return, Void};
 use meridian_ledger::StepOutcome::{Declined, Expired, Held, Settled, Voided};
 use meridian_ledger::{
     Account, AccountId, ArchiveOffset, Command, Decision, DeclineReason, Epoch, Event, Leg,
-    Outcome, PaymentStep, Request, StepDecision, StepKey, StepOutcome, StepRequest,
+    Outcome, PausedSide, PaymentStep, Request, StepDecision, StepKey, StepOutcome, StepRequest,
 };
 
 use super::{BALANCE_MAX, NaiveLedger, balance};
@@ -24,6 +24,9 @@ pub struct Memory {
 
 /// An outcome, or the reason why the request stays undecided.
 type Verdict = Result<StepOutcome, &'static str>;
+
+const PAUSED_DEBIT: &str = "paused debit";
+const PAUSED_CREDIT: &str = "paused credit";
 
 pub fn request_of(command: &Command) -> Option<StepRequest> {
     command.payment().map(meridian_ledger::PaymentRequest::widened)
@@ -86,7 +89,8 @@ impl NaiveLedger {
         for (place, ((.., number), request)) in ranked.iter().enumerate() {
             let home = &memories[self.placement.of_id(request.step.payment.id).index()];
             let is_new = self.is_new(request, home, &mut taken);
-            votes[*number] = is_new.map(|()| self.credits_fit(&steps, place));
+            let may_run = is_new.and_then(|()| self.check_pause(&request.step));
+            votes[*number] = may_run.map(|()| self.credits_fit(&steps, place));
         }
 
         for (partition, commands) in self.placement.all().zip(logs) {
@@ -108,13 +112,20 @@ impl NaiveLedger {
         for &((log, _, number), command, StepRequest { step, origin, .. }) in &requests {
             let answers: &mut Vec<_> = &mut answers[log];
             let is_chained = matches!(command, Command::Chained(_) | Command::ChainedStep(_));
-            let is_broken = is_chained && matches!(answers.last(), Some(Event::Undecided(..)));
+            let is_broken = is_chained
+                && matches!(answers.last(), Some(Event::Undecided(..) | Event::Paused(..)));
             let verdict = endings[number].unwrap_or_else(|| {
                 let fit = votes[number]?;
                 if is_broken { Err("broken chain") } else { self.draw(step, fit) }
             });
             self.seen.extend(verdict.err().map(|why| format!("{}{why}", name(&step))));
             answers.push(match (verdict, command.payment()) {
+                (Err(PAUSED_DEBIT), _) if !is_broken => {
+                    Event::Paused(origin, step.payment.id, PausedSide::Debit)
+                }
+                (Err(PAUSED_CREDIT), _) if !is_broken => {
+                    Event::Paused(origin, step.payment.id, PausedSide::Credit)
+                }
                 (Err(_), _) => Event::Undecided(origin, step.payment.id, epoch),
                 (Ok(outcome), None | Some(meridian_ledger::PaymentRequest::Step(_))) => {
                     Event::StepDecided(
@@ -171,6 +182,17 @@ impl NaiveLedger {
             (true, false) => Err("decided ID"),
             (false, true) => Err("unused ID with an old lookup"),
             _ if !taken.insert(key) => Err("rival in the epoch"),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_pause(&self, step: &PaymentStep) -> Result<(), &'static str> {
+        match step.action {
+            Void(_) => Ok(()),
+            _ if self.is_paused(step.payment.debit) => Err(PAUSED_DEBIT),
+            _ if step.payment.legs.as_slice().iter().any(|leg| self.is_paused(leg.credit)) => {
+                Err(PAUSED_CREDIT)
+            }
             _ => Ok(()),
         }
     }
@@ -263,6 +285,9 @@ impl NaiveLedger {
     fn conclude(&mut self, step: PaymentStep, outcome: StepOutcome) -> StepOutcome {
         let decision = StepDecision { step, outcome, time: self.time };
         self.seen.insert(format!("{}{outcome:?}", name(&step)));
+        if self.accounts.keys().any(|&id| self.is_paused(id)) {
+            self.seen.insert(format!("{}decided beside a pause", name(&step)));
+        }
         assert_eq!(self.decisions.insert(step.key(), decision), None, "P2: {step:?}");
         if step.key().number == 1 {
             self.holds.retain(|it| it.step.payment.id != step.payment.id);
