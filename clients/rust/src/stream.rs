@@ -14,7 +14,9 @@ use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use hyper::Uri;
 use hyper::body::Incoming;
 use hyper::client::conn::http2;
+use hyper::http::uri::PathAndQuery;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use prost::Message;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use service::{Call, Caller, FeedQuery, OPENINGS_MAX, Reply};
@@ -22,13 +24,12 @@ use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio_rustls::TlsConnector;
-use tonic::Streaming;
 use tonic::body::Body;
-use tonic::client::GrpcService;
+use tonic::client::Grpc;
+use tonic::metadata::MetadataValue;
 use uuid::Uuid;
 use wire::proto::call::Kind;
-use wire::proto::ledger_client::LedgerClient;
-use wire::{BATCH_MAX, proto};
+use wire::{BATCH_MAX, checksum, proto};
 
 use crate::KnownLedger;
 use crate::attempt_error::{AttemptError, silent};
@@ -38,6 +39,9 @@ const UNSENT_MAX: usize = 65_536;
 /// A full message of calls with cursors of this length is within a node's limit of 512 KiB.
 const SHORT_CURSOR_LEN_MAX: usize = 300;
 pub(crate) const REPLIES_BYTES_MAX: usize = 64 * 1024 * 1024;
+
+/// The messages that come on a stream.
+pub(crate) type Received<M> = BoxStream<'static, Result<M, AttemptError>>;
 
 /// A node's address, and the certificate with which to call it.
 #[derive(Clone, Debug)]
@@ -60,7 +64,7 @@ pub struct Calls(mpsc::Sender<Outgoing>);
 
 /// The receiving half of a stream.
 pub struct Replies {
-    batches: BoxStream<'static, Result<proto::Replies, AttemptError>>,
+    batches: Received<proto::Replies>,
     /// The ledger that was named when the stream was opened.
     named: Uuid,
     known: KnownLedger,
@@ -154,10 +158,7 @@ impl Endpoint {
     pub(crate) fn open(&self) -> (Calls, Replies) {
         let (sender, outgoing) = mpsc::channel(UNSENT_MAX);
         let (named, known) = (self.ledger.id(), self.ledger.clone());
-        let replies = self
-            .clone()
-            .dial(named, outgoing)
-            .map_ok(|replies| replies.map_err(AttemptError::because));
+        let replies = self.clone().dial(named, outgoing);
         (Calls(sender), Replies { batches: replies.try_flatten_stream().boxed(), named, known })
     }
 
@@ -198,15 +199,9 @@ impl Endpoint {
         self,
         ledger: Uuid,
         outgoing: mpsc::Receiver<Outgoing>,
-    ) -> Result<Streaming<proto::Replies>, AttemptError> {
+    ) -> Result<Received<proto::Replies>, AttemptError> {
         let messages = Messages { outgoing, due: Vec::new(), packed: VecDeque::new() };
-        Ok(self
-            .stub(ledger)
-            .await?
-            .exchange(messages)
-            .await
-            .map_err(AttemptError::because)?
-            .into_inner())
+        self.stream(ledger, "/meridian.v1.Ledger/Exchange", messages).await
     }
 
     /// Opens a live feed on a new connection.
@@ -214,31 +209,39 @@ impl Endpoint {
         &self,
         ledger: Uuid,
         query: &FeedQuery,
-    ) -> Result<Streaming<proto::Reply>, AttemptError> {
-        let pages =
-            self.clone().stub(ledger).await?.follow_feed(proto::FeedQuery::from(query)).await;
-        Ok(pages.map_err(AttemptError::because)?.into_inner())
+    ) -> Result<Received<proto::Reply>, AttemptError> {
+        let query = futures_util::stream::iter([proto::FeedQuery::from(query)]);
+        self.clone().stream(ledger, "/meridian.v1.Ledger/FollowFeed", query).await
     }
 
-    async fn stub(
+    /// Calls a gRPC method on a new connection, with [checksums](checksum) in both directions.
+    async fn stream<M: Message + Default + 'static>(
         self,
         ledger: Uuid,
-    ) -> Result<
-        LedgerClient<
-            impl GrpcService<Body, ResponseBody = Incoming, Error = AttemptError, Future: Send>,
-        >,
-        AttemptError,
-    > {
+        method: &'static str,
+        messages: impl Stream<Item = impl Message + 'static> + Send + 'static,
+    ) -> Result<Received<M>, AttemptError> {
         let (requests, _) = self.connect_http2(drop).await?;
         let known = self.ledger;
-        let transport = tower::service_fn(move |request| {
+        let transport = tower::service_fn(move |request: hyper::Request<Body>| {
             let (mut requests, known) = (requests.clone(), known.clone());
             async move { send_in_ledger(&mut requests, request, ledger, &known).await }
         });
         let origin =
             Uri::try_from(format!("https://{}", self.address)).map_err(AttemptError::because)?;
-        Ok(LedgerClient::with_origin(transport, origin)
-            .max_decoding_message_size(REPLIES_BYTES_MAX))
+        let mut grpc =
+            Grpc::with_origin(transport, origin).max_decoding_message_size(REPLIES_BYTES_MAX);
+        let mut request = tonic::Request::new(messages.map(|message| checksum::encode(&message)));
+        request
+            .metadata_mut()
+            .insert(checksum::HEADER, MetadataValue::from_static(checksum::ALGORITHM));
+        let response =
+            grpc.streaming(request, PathAndQuery::from_static(method), checksum::RawCodec);
+        let response = response.await.map_err(AttemptError::because)?;
+        // A node of an earlier release sends none.
+        let is_checked = response.metadata().contains_key(checksum::HEADER);
+        let decode = move |message| checksum::decode(message?, is_checked);
+        Ok(response.into_inner().map(decode).map_err(AttemptError::because).boxed())
     }
 }
 

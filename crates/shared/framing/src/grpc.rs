@@ -20,10 +20,19 @@ pub fn announced_len(body: &[u8]) -> Result<Option<usize>, Compressed> {
 
 /// Encodes a message with its prefix.
 pub fn encode(message: &impl Message) -> Vec<u8> {
-    let len = message.encoded_len();
+    encode_with_trailer(message, |_| [])
+}
+
+/// The same, but the message ends with what `trailer` makes of its other bytes.
+pub fn encode_with_trailer<const N: usize>(
+    message: &impl Message,
+    trailer: impl FnOnce(&[u8]) -> [u8; N],
+) -> Vec<u8> {
+    let len = message.encoded_len() + N;
     let mut bytes = Vec::with_capacity(PREFIX_LEN + len);
     bytes.push(0);
     bytes.extend((len as u32).to_be_bytes());
     message.encode(&mut bytes).expect("a vector grows");
+    bytes.extend(trailer(&bytes[PREFIX_LEN..]));
     bytes
 }

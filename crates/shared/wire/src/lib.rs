@@ -4,6 +4,7 @@
 //! Both ends use this code, so they cannot disagree. A bank links it with the Rust client, so it
 //! must not depend on any part of the server.
 
+pub mod checksum;
 mod machines;
 mod problem;
 mod protobuf;

@@ -1,6 +1,7 @@
 //! Serves one connection, in a single job. Each turn takes the node's answers, reads what has come,
 //! and ends with one write.
 
+mod checked;
 mod mailbox;
 mod requests;
 mod routed;

@@ -15,8 +15,9 @@ use axum::response::{IntoResponse, Response};
 use framing::{Event, Fields, Protocol, StreamId};
 use service::{Reply, RetryReason};
 use tokio::time::Instant;
-use wire::{Class, Problem};
+use wire::{Class, Problem, checksum};
 
+use super::checked;
 use super::mailbox::{Mail, Mailbox};
 use super::routed::{self, Handler, Routed};
 use super::shortcut::Shortcut;
@@ -273,7 +274,7 @@ impl Requests {
             && grpc::is_uncompressed(&head)
         {
             let session = session.clone().naming_ledger(names_ledger(&head));
-            let exchange = Exchange::open(session, address, charge, &self.ledger, protocol);
+            let exchange = Exchange::open(session, &head, address, charge, &self.ledger, protocol);
             self.open.insert(stream, Request::Exchange(exchange.into()));
         } else if is_grpc && P::IS_MULTIPLEXED && reflection::is_opened_by(&head) {
             if let Err(reason) = session.count_local_read() {
@@ -291,6 +292,15 @@ impl Requests {
             if routed.advance(&self.ledger, protocol).is_pending() {
                 self.open.insert(stream, Request::Reflection(routed.into(), input));
             }
+        } else if !is_grpc
+            && let Some(stated) = head.get(checksum::HEADER)
+            // The handler refuses a body that is not all here, and says why.
+            && cut_short.is_none()
+            && body.len() < BODY_BYTES_KEPT
+        {
+            let route = |body: Vec<u8>| routed::handler(session, router, &head, body.into(), None);
+            let handler = checked::handler(&head, stated, body, route);
+            self.run(stream, handler, Some(&head), charge, protocol);
         } else if cut_short.is_none()
             && let Some((shortcut, call)) = Shortcut::find(&head, &body, is_grpc)
         {

@@ -10,19 +10,20 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
 use bytes::{Buf, Bytes, BytesMut};
-use framing::grpc::{PREFIX_LEN, announced_len, encode};
+use framing::grpc::{PREFIX_LEN, announced_len, encode, encode_with_trailer};
 use framing::{Fields, Protocol};
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
-use prost::Message;
+use prost::Message as _;
 use service::{Reply, RetryReason};
 use tonic::Status;
 use wire::proto::{self, call};
-use wire::{BATCH_MAX, Problem};
+use wire::{BATCH_MAX, Problem, checksum};
 
 use super::{
-    Batch, CONTENT_TYPE, MESSAGE_BYTES_MAX, SERVICE_PATH, answer, has_steps, invalid, run_batch,
+    Batch, CONTENT_TYPE, MESSAGE_BYTES_MAX, SERVICE_PATH, answer, has_steps, invalid, is_checked,
+    run_batch,
 };
 use crate::ServedLedger;
 use crate::backend::{Answer, Session};
@@ -50,6 +51,8 @@ pub(crate) struct Exchange {
     session: Session,
     address: Address,
     waker: Waker,
+    /// Whether each message, in both directions, ends with its checksum.
+    is_checked: bool,
     /// What has come and has not been decoded.
     input: BytesMut,
     has_input_ended: bool,
@@ -80,16 +83,20 @@ impl Exchange {
 
     pub fn open(
         session: Session,
+        head: &Fields,
         address: Address,
         charge: Charge,
         ledger: &ServedLedger,
         protocol: &mut impl Protocol,
     ) -> Self {
-        let headers = [("content-type", CONTENT_TYPE.as_bytes())];
+        let is_checked = is_checked(head);
+        let promise = is_checked.then_some((checksum::HEADER, checksum::ALGORITHM.as_bytes()));
+        let headers = [("content-type", CONTENT_TYPE.as_bytes())].into_iter().chain(promise);
         begin_response(protocol, address.stream, ledger, StatusCode::OK, headers, None, false);
         Self {
             waker: address.clone().into_waker(),
             address,
+            is_checked,
             input: BytesMut::new(),
             has_input_ended: false,
             status: None,
@@ -136,7 +143,7 @@ impl Exchange {
         let stream = self.address.stream;
         while !protocol.is_held_back(stream) {
             if let Some(replies) = self.ready_replies() {
-                protocol.send(stream, &encode(&proto::Replies { replies }), false);
+                protocol.send(stream, &self.message_of(replies), false);
             } else if let Some(status) = &self.status {
                 protocol.release(stream);
                 if self.unanswered > 0 || !self.batches.is_empty() {
@@ -155,7 +162,7 @@ impl Exchange {
                         self.taken += calls.iter().map(size).sum::<usize>().max(1);
                         let (is_ping, replies) = (calls.is_empty(), self.start(calls));
                         if is_ping || !replies.is_empty() {
-                            protocol.send(stream, &encode(&proto::Replies { replies }), false);
+                            protocol.send(stream, &self.message_of(replies), false);
                         }
                     }
                     Ok(None) => {
@@ -169,6 +176,15 @@ impl Exchange {
         let room = self.answers.capacity().saturating_sub(ANSWERS_KEPT);
         self.answers_charge.set(room * size_of::<Answer>());
         Poll::Pending
+    }
+
+    fn message_of(&self, replies: Vec<proto::Reply>) -> Vec<u8> {
+        let replies = proto::Replies { replies };
+        if self.is_checked {
+            encode_with_trailer(&replies, checksum::trailer)
+        } else {
+            encode(&replies)
+        }
     }
 
     /// Takes a batch's reply, or as many of the oldest answers as fill one message.
@@ -208,8 +224,7 @@ impl Exchange {
                 }
             };
         };
-        let proto::Calls { calls } =
-            Message::decode(message).map_err(|it| Status::internal(it.to_string()))?;
+        let proto::Calls { calls } = checksum::decode(message, self.is_checked)?;
         if calls.len() > BATCH_MAX {
             return Err(Status::invalid_argument(Problem::too_many("calls", BATCH_MAX).message));
         }

@@ -33,7 +33,7 @@ pub struct TransferResult {
     /// account_blocked, account_closed, overflow, deadline_passed, too_many_holds. Conflict:
     /// id_already_used. Forbidden: forbidden, debit_not_open, batch_stopped, approval_required. Retry:
     /// overloaded, other_site_serves, no_quorum, outcome_unknown, witness, draining, rate_limited,
-    /// body_too_slow, not_started, disk_full, clocks_in_doubt, debit_paused, credit_paused. Invalid: invalid_ledger, invalid_parameter,
+    /// body_too_slow, wrong_checksum, not_started, disk_full, clocks_in_doubt, debit_paused, credit_paused. Invalid: invalid_ledger, invalid_parameter,
     /// malformed_json, missing_field, not_a_string, invalid_id, invalid_account, invalid_amount,
     /// same_account, batch_too_large, body_too_large, incomplete_body, wrong_content_type,
     /// not_enabled, bad_reference, bad_legs, bad_time, bad_code, unknown_transfer, not_held,

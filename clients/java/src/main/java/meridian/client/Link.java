@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
-import meridian.v1.LedgerGrpc;
 import meridian.v1.Wire;
 
 /**
@@ -136,7 +135,7 @@ final class Link {
     if (stream == null && broken == null) {
       connect();
     } else if (stream != null && stream.isLedgerConfirmed) {
-      stream.calls.sendMessage(Wire.Calls.getDefaultInstance());
+      stream.send(Wire.Calls.getDefaultInstance());
     }
     return probe;
   }
@@ -145,7 +144,7 @@ final class Link {
     boolean isWaiting = down || !unanswered.isEmpty() || !probe.isDone();
     quietTicks = stream != null && isWaiting ? quietTicks + 1 : 0;
     if (quietTicks == PING_TICKS) {
-      stream.calls.sendMessage(Wire.Calls.getDefaultInstance());
+      stream.send(Wire.Calls.getDefaultInstance());
     } else if (quietTicks == DISCONNECT_TICKS) {
       reconnect(RetryCause.SILENCE);
     } else if (quietTicks > 0 && quietTicks % SILENT_TICKS == 0) {
@@ -219,7 +218,7 @@ final class Link {
           break;
         }
       }
-      stream.calls.sendMessage(batch.build());
+      stream.send(batch.build());
     }
   }
 
@@ -248,10 +247,10 @@ final class Link {
   }
 
   /** Handles one stream's events, and ignores them once the stream has been replaced. */
-  private final class Stream extends ClientCall.Listener<Wire.Replies> {
+  private final class Stream extends ClientCall.Listener<byte[]> {
     final ManagedChannel channel;
     final Ledger ledger;
-    final ClientCall<Wire.Calls, Wire.Replies> calls;
+    final ClientCall<byte[], byte[]> calls;
 
     /**
      * Whether the node has reported the right ledger. No call is sent before then, because a client
@@ -259,23 +258,31 @@ final class Link {
      */
     boolean isLedgerConfirmed;
 
+    /** Whether the node has promised a checksum for each message. */
+    private boolean isChecked;
+
     Stream(ManagedChannel channel, Ledger ledger) {
       this.channel = channel;
       this.ledger = ledger;
-      calls =
-          channel.newCall(LedgerGrpc.getExchangeMethod(), CallOptions.DEFAULT.withExecutor(loop));
+      calls = channel.newCall(Checksum.EXCHANGE, CallOptions.DEFAULT.withExecutor(loop));
     }
 
     void start() {
       var headers = new Metadata();
       ledger.id().ifPresent(id -> headers.put(Ledger.HEADER, id.toString()));
+      headers.put(Checksum.HEADER, Checksum.ALGORITHM);
       calls.start(this, headers);
       calls.request(1);
+    }
+
+    void send(Wire.Calls batch) {
+      calls.sendMessage(Checksum.withTrailer(batch.toByteArray()));
     }
 
     @Override
     public void onHeaders(Metadata headers) {
       if (stream == this) {
+        isChecked = headers.containsKey(Checksum.HEADER);
         ledger.checkHeaders(headers).ifPresentOrElse(Link.this::reconnect, () -> isLedgerConfirmed = true);
         probe.complete(null);
         write();
@@ -288,10 +295,15 @@ final class Link {
     }
 
     @Override
-    public void onMessage(Wire.Replies batch) {
+    public void onMessage(byte[] message) {
       if (stream == this) {
         calls.request(1);
-        ledger.change().map(RetryCause::of).ifPresentOrElse(Link.this::reconnect, () -> receive(batch));
+        try {
+          var batch = Checksum.decode(message, isChecked);
+          ledger.change().map(RetryCause::of).ifPresentOrElse(Link.this::reconnect, () -> receive(batch));
+        } catch (IOException error) {
+          reconnect(RetryCause.of(error));
+        }
       }
     }
 

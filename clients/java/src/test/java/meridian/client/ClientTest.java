@@ -109,6 +109,20 @@ class ClientTest {
     return assertThrows(CompletionException.class, read::join).getCause();
   }
 
+  @Test
+  void aReplyInWhichABitHasFlippedIsNotBelieved() {
+    home.hasChecksums = true;
+    other.hasChecksums = true;
+    home.spoil =
+        replies -> {
+          var spoiled = replies.toBuilder();
+          spoiled.getRepliesBuilderList().forEach(reply -> reply.getSettledBuilder().setTimeUnixMs(1));
+          return spoiled.build();
+        };
+    assertEquals(FRESHLY_SETTLED, pay());
+    assertEquals(List.of(1, 1), List.of(home.calls.size(), other.calls.size()));
+  }
+
   List<Integer> callCounts() {
     return List.of(home.calls.size(), other.calls.size());
   }

@@ -1,5 +1,6 @@
 package meridian.client;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -14,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.zip.CRC32;
 import meridian.v1.LedgerGrpc;
 import meridian.v1.Wire;
 
@@ -37,6 +39,12 @@ final class ScriptedNode extends LedgerGrpc.LedgerImplBase implements ServerInte
 
   /** A stream gets no headers until this is complete. */
   volatile CompletableFuture<Void> greeting = CompletableFuture.completedFuture(null);
+
+  /** A node of an earlier release has none. */
+  volatile boolean hasChecksums;
+
+  /** Changes a message after its checksum has been made. */
+  volatile Function<Wire.Replies, Wire.Replies> spoil = replies -> replies;
 
   volatile int streams;
   volatile int batchMax;
@@ -71,6 +79,9 @@ final class ScriptedNode extends LedgerGrpc.LedgerImplBase implements ServerInte
       }
       call.close(Status.FAILED_PRECONDITION, own);
       return new ServerCall.Listener<>() {};
+    }
+    if (hasChecksums) {
+      own.put(Checksum.HEADER, request.get(Checksum.HEADER));
     }
     var greeted = greeting.thenRun(() -> call.sendHeaders(own));
     var withoutMoreHeaders =
@@ -122,6 +133,11 @@ final class ScriptedNode extends LedgerGrpc.LedgerImplBase implements ServerInte
   }
 
   private void answer(Wire.Calls batch, StreamObserver<Wire.Replies> replies) {
+    var unchecked = batch.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
+    if (!batch.getUnknownFields().equals(trailer(unchecked.build().toByteArray()))) {
+      replies.onError(Status.DATA_LOSS.asException());
+      return;
+    }
     var answer = Wire.Replies.newBuilder();
     try {
       for (Wire.Call call : batch.getCallsList()) {
@@ -135,7 +151,17 @@ final class ScriptedNode extends LedgerGrpc.LedgerImplBase implements ServerInte
       return;
     }
     if (answer.getRepliesCount() > 0 || batch.getCallsCount() == 0) {
-      replies.onNext(answer.build());
+      if (hasChecksums) {
+        answer.setUnknownFields(trailer(answer.build().toByteArray()));
+      }
+      replies.onNext(spoil.apply(answer.build()));
     }
+  }
+
+  private static UnknownFieldSet trailer(byte[] message) {
+    var crc = new CRC32();
+    crc.update(message);
+    var field = UnknownFieldSet.Field.newBuilder().addFixed32((int) crc.getValue()).build();
+    return UnknownFieldSet.newBuilder().addField(2047, field).build();
   }
 }
