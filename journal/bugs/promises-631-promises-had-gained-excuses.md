@@ -9,7 +9,7 @@
 | P1 to P7 | Faults A to E were called beyond the promises | They are known issues, and the promises make no exception |
 | Each transfer takes under 20 ms | A stall of the host did not count, and a fresh machine's run was left out | Both count as misses |
 | Both sites take traffic | The witness evicts a site whose commits take over 100 ms. Earlier an operator did, up to 500 ms | One stall no longer evicts. Lasting slowness does, because the manual also promises an end to it within 1.5 s. A known issue |
-| An empty node catches up before it votes or answers | It has the whole state and log first, but copies the old history afterwards | A known issue. At most one replica of a site is in that state. Waiting would leave the site without a spare voter for days ([decision 247](../decisions/247-a-new-machine-votes-before-it-has-the-history.md)) |
+| An empty node catches up before it votes or answers | It has the whole state and log first, but copies the old history afterwards | A known issue, which P7 now states. If no whole copy is left, `meridian backup fill` closes the gap. At most one replica of a site is in that state. Waiting would leave the site without a spare voter for days ([decision 247](../decisions/247-a-new-machine-votes-before-it-has-the-history.md)) |
 | Consecutive releases work together, and one can be rolled back | A new format or protocol stops every node | A known issue. No fix was tried |
 
 ## Tests

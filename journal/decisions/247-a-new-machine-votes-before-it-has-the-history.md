@@ -41,5 +41,5 @@ Any replica skips what the source has given to the object stores. That gap close
 
 - While the index is being copied, a neighbour looks up the IDs of this gateway's transfers, which adds a hop. Scans take that hop until the gap has closed.
 - The IDs that arrive during the copy of the index are indexed here afterwards, at full speed.
-- If every whole copy is lost while partial ones vote, the ledger goes on, and the status only says that history is missing. The cure is a restore.
+- If every whole copy is lost while partial ones vote, the ledger goes on, and the status only says that history is missing. The cure is `meridian backup fill`, or a restore if no backup reaches beyond the gap.
 - The simulator models the gap and the index's state, but not the skipping of offloaded segments, which only the store's tests cover.

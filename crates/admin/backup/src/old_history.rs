@@ -1,9 +1,13 @@
-//! Puts a backup's old records into object storage: for a restored cluster, or in place of a lost object.
+//! Puts a backup's old records where a cluster needs them: into object storage, for a restored cluster or in place
+//! of a lost object, or into the gap in a node's archive.
+
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use config::Cluster;
 use ledger::{Partition, PartitionId, Record, Rules, Uploaded};
 use objects::{Name, SEGMENT_LEN, Series};
+use store::offline::Claim;
 
 use crate::archive::Archive;
 use crate::parallel::WorkerPool;
@@ -42,6 +46,30 @@ impl Checked {
 }
 
 impl BackupDirectory {
+    /// Gives a stopped node the old records that it has yet to copy. Returns each partition that lacked some, with
+    /// how many bytes it has got, or why it has got none.
+    pub fn fill_gaps(
+        &self,
+        number: u32,
+        trust: &Trust,
+        data: &Path,
+    ) -> Result<Vec<(PartitionId, Result<u64, store::offline::Unfilled>)>> {
+        let has_data = store::offline::read(data)?.identity.is_some();
+        ensure!(has_data, "{} holds no node's data; check --data", data.display());
+        let (manifest, claim) = (self.manifest(number, trust)?, Claim::new(data)?);
+        let fill = |gap: store::offline::OpenGap| {
+            let partition = gap.partition;
+            ensure!(
+                partition.index() < manifest.partitions.len(),
+                "this is another ledger's backup"
+            );
+            let archive = Archive::open(self, &manifest, partition)?.files_with(&gap.wanted());
+            let filled = gap.fill(archive.batches().map(|batch| anyhow::Ok(batch?)))?;
+            Ok((partition, filled.map(|()| gap.missing.end - gap.missing.start)))
+        };
+        claim.gaps()?.into_iter().map(fill).collect()
+    }
+
     /// Gives each of the cluster's stores the object with this name, unless it has an intact one.
     pub fn upload_object(
         &self,

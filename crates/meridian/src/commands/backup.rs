@@ -75,6 +75,23 @@ enum Action {
         #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
         cluster: PathBuf,
     },
+    /// Give a stopped node the old history that it has yet to copy, if no other node has it any more.
+    /// Run this on the node's machine. It is safe to repeat
+    #[command(
+        after_help = "Example:\n  meridian backup fill /backups/prod --data /var/lib/meridian --signer operator.pem"
+    )]
+    Fill {
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        /// The node's data directory
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        #[command(flatten)]
+        which: BackupChoice,
+        /// The cluster file, one of whose operators must have signed the backup
+        #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
+        cluster: Option<PathBuf>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -218,10 +235,40 @@ pub fn run(Args { action }: Args) -> Result<Report> {
             directory.upload_object(number, &trust, &Cluster::load(&cluster)?, &object)?;
             Ok(Report::new(&json!({ "uploaded": object }), format!("Every store has {object}.")))
         }
+        Action::Fill { directory, data, which, cluster } => {
+            fill(&BackupDirectory::new(&directory), &data, &which, cluster.as_deref())
+        }
         Action::Check { directory, which, cluster } => {
             check(&BackupDirectory::new(&directory), &which, cluster.as_deref())
         }
     }
+}
+
+fn fill(
+    directory: &BackupDirectory,
+    data: &Path,
+    which: &BackupChoice,
+    cluster: Option<&Path>,
+) -> Result<Report> {
+    let number = directory.choose(which.backup)?;
+    let gaps = directory.fill_gaps(number, &which.trust(directory, number, cluster)?, data)?;
+    let describe = |(ledger::PartitionId(partition), filled): &(_, Result<u64, _>)| match filled {
+        Ok(bytes) => (
+            json!({ "partition": partition, "filled_bytes": bytes }),
+            format!("Partition {partition} has got its missing {bytes} bytes.\n"),
+        ),
+        Err(why) => (
+            json!({ "partition": partition, "why_unfilled": format!("{why}") }),
+            format!("Backup {number} cannot fill partition {partition}: {why}.\n"),
+        ),
+    };
+    let (json, mut text): (Vec<_>, String) = gaps.iter().map(describe).unzip();
+    let is_whole = gaps.iter().all(|(_, filled)| filled.is_ok());
+    text.extend(
+        is_whole
+            .then_some("The node lacks no old history. Start it, and the others copy from it.\n"),
+    );
+    Ok(Report::new(&json!({ "backup": number, "gaps": json }), text).answer(is_whole))
 }
 
 /// The alert is about the newest backup of the running ledger, so no other's verdict may raise or end it.

@@ -1,8 +1,10 @@
 //! Reads, seals and converts a data directory for a disaster recovery.
 //!
-//! Nothing here reads an archive, so the time does not grow with the history. A conversion puts back
+//! A recovery reads no archive, so the time does not grow with the history. A conversion puts back
 //! the fallbacks that the plan names, adds one write to the log, deletes the checkpoints that the
 //! plan gives up, and then changes the directory's identity.
+
+mod gap;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,6 +18,7 @@ use replication::disk::{Entry, LogRead, LogWrite, StoredLog};
 use replication::offline::{UpToDate, clearing};
 use replication::{Applied, GroupId};
 
+pub use self::gap::{OpenGap, Unfilled};
 use crate::archive::{Archive, Segments};
 use crate::checkpoint::{self, Stack};
 use crate::data_dir::DataDir;

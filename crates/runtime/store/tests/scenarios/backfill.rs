@@ -5,7 +5,8 @@ use std::fs;
 use std::io::ErrorKind;
 
 use ledger::{ArchiveOffset, Proof};
-use meridian_store::offline;
+use meridian_store::offline::{self, Claim, Unfilled};
+use meridian_store::sound_records;
 use node::disk::{Done, Job, LookupResult};
 use replication::{GroupId, NodeId};
 
@@ -139,6 +140,37 @@ fn a_gap_is_not_filled_from_another_history() {
     wait_until("it has tried twice", || machine.wire.connections() >= before + 2);
     assert_eq!(machine.restart().missing_history, [(PARTITION, missing)]);
     assert!(runs(&machine).is_empty());
+}
+
+#[test]
+fn a_backup_fills_a_gap_that_no_peer_can_unless_it_is_too_old_or_of_another_history() {
+    let (source, books, decisions) = source();
+    let (mut machine, missing) = newcomer_with_a_gap(&source);
+    let (stranger, (mut other_books, opened)) = (Machine::founder(&[PARTITION]), open_books());
+    other_books.counting_ids = true;
+    stranger.submit(Job::Archive(PARTITION, opened));
+    stranger.settle(&mut other_books, TRANSFERS);
+    stranger.checkpoint(&other_books, 10);
+    let fill = |machine: &mut Machine, backup: &[u8]| {
+        machine.crash();
+        let claim = Claim::new(&machine.path("")).unwrap();
+        let batch = sound_records(ArchiveOffset(0), backup.to_vec());
+        claim.gaps().unwrap()[0].fill([Ok::<_, meridian_store::Error>(batch)].into_iter()).unwrap()
+    };
+    let backup = source.archive_bytes();
+    for (unfit, why) in [
+        (&backup[..missing as usize], Unfilled::EndsTooEarly),
+        (&stranger.archive_bytes(), Unfilled::OtherHistory),
+    ] {
+        assert_eq!(fill(&mut machine, unfit), Err(why));
+        assert_eq!(machine.start().missing_history, [(PARTITION, missing)]);
+    }
+    assert_eq!(fill(&mut machine, &backup), Ok(()));
+    assert_eq!(machine.start().missing_history, []);
+    assert!(machine.archive_bytes() == backup);
+    machine.expect_to_recall(&decisions);
+    let proof = Proof::begin(books.ledger.image(), || {});
+    assert!(machine.store().check(proof, u64::MAX, &mut |_, _| Ok(())).evidence.is_some());
 }
 
 #[test]
