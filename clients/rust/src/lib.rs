@@ -44,6 +44,7 @@ mod certificates;
 mod client;
 mod copies;
 mod csv_file;
+mod dial;
 mod discovery;
 mod doubts;
 mod follower;

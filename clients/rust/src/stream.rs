@@ -21,7 +21,6 @@ use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use service::{Call, Caller, FeedQuery, OPENINGS_MAX, Reply};
 use tokio::io::AsyncBufReadExt;
-use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio_rustls::TlsConnector;
 use tonic::body::Body;
@@ -175,7 +174,7 @@ impl Endpoint {
             + 'static,
     {
         let explained = |error| AttemptError(config::explain(&error));
-        let socket = TcpStream::connect(&self.address).await.map_err(explained)?;
+        let socket = crate::dial::connect(&self.address).await.map_err(explained)?;
         socket.set_nodelay(true).map_err(AttemptError::because)?;
         let mut secured = TlsConnector::from(self.tls.clone())
             .connect(self.server_name.clone(), socket)

@@ -15,31 +15,41 @@ use object_store::client::{
     HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
     HttpResponseBody, HttpService,
 };
+use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, RootCertStore};
 
 use crate::OBJECT_LEN;
+use crate::trust::Trust;
 
 #[derive(Clone, Debug)]
 pub struct Http(Client<HttpsConnector<HttpConnector>, HttpRequestBody>);
 
 impl Http {
-    pub fn trusting(authorities: RootCertStore) -> Self {
+    /// Without authorities, it can reach only an `http` endpoint.
+    pub fn trusting(
+        authorities: Vec<CertificateDer<'static>>,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let tls = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .expect("the provider supports them")
-            .with_root_certificates(authorities)
-            .with_no_client_auth();
+        let tls = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?;
+        let tls = if authorities.is_empty() {
+            tls.with_root_certificates(RootCertStore::empty())
+        } else {
+            let trust = Arc::new(Trust::new(authorities, provider)?);
+            tls.dangerous().with_custom_certificate_verifier(trust)
+        };
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);
         // A connection's first request would otherwise wait 40 ms for the handshake's acknowledgement.
         tcp.set_nodelay(true);
         let connector = HttpsConnectorBuilder::new()
-            .with_tls_config(tls)
+            .with_tls_config(tls.with_no_client_auth())
             .https_or_http()
             .enable_http1()
             .wrap_connector(tcp);
-        Self(Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector))
+        Ok(Self(
+            Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector),
+        ))
     }
 }
 

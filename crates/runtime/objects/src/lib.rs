@@ -13,11 +13,12 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `name`, `seal` | What an object is called, and its encrypted format |
-//! | `location`, `folder`, `http` | Where a store is, and how it is reached |
+//! | `location`, `folder`, `http`, `access_key`, `trust` | Where a store is, and how it is reached |
 //! | `backend` | One store: its requests, their deadlines, and its label |
 //! | `stores` | All of them together: reads, uploads, inspections and repairs |
 
 mod access;
+mod access_key;
 mod backend;
 mod error;
 mod folder;
@@ -26,7 +27,9 @@ mod location;
 mod name;
 mod seal;
 mod stores;
+mod trust;
 
+pub use access_key::{AccessKey, KeySource};
 pub use backend::Backend;
 pub use error::{Error, Fault};
 pub use location::{Location, S3};

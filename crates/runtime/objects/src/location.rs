@@ -1,4 +1,4 @@
-//! Where a store is. Opening one does no I/O, so a node can start while its stores are down.
+//! Where a store is. Opening one sends it no request, so a node can start while its stores are down.
 
 use std::error::Error as StdError;
 use std::path::PathBuf;
@@ -9,11 +9,12 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
-use rustls::RootCertStore;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use url::Url;
 
+use crate::KeySource;
+use crate::access_key::require_plain;
 use crate::http::Http;
 
 pub enum Location {
@@ -30,8 +31,7 @@ pub struct S3 {
     pub region: String,
     pub bucket: String,
     pub prefix: String,
-    pub access_key_id: String,
-    pub secret_access_key: String,
+    pub key: KeySource,
     /// The authorities that may sign an `https` endpoint's certificate.
     pub authorities_pem: String,
 }
@@ -70,23 +70,11 @@ impl S3 {
         if endpoint.query().or(endpoint.fragment()).or(endpoint.password()).is_some() {
             return Err("the endpoint may have no query, fragment or password".into());
         }
-        // These go into URLs and headers, where the library panics on other characters.
-        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_.:@+=".contains(it);
-        for (field, text) in [
-            ("region", &self.region),
-            ("bucket", &self.bucket),
-            ("access key ID", &self.access_key_id),
-        ] {
-            if text.is_empty() || !text.chars().all(is_plain) {
-                return Err(
-                    format!("the {field} must consist of letters, digits and -_.:@+=").into()
-                );
-            }
-        }
-        let mut authorities = RootCertStore::empty();
-        for certificate in CertificateDer::pem_slice_iter(self.authorities_pem.as_bytes()) {
-            authorities.add(certificate?)?;
-        }
+        require_plain("region", &self.region)?;
+        require_plain("bucket", &self.bucket)?;
+        self.key.read()?;
+        let authorities = CertificateDer::pem_slice_iter(self.authorities_pem.as_bytes());
+        let authorities = authorities.collect::<Result<Vec<_>, _>>()?;
         if endpoint.scheme() == "https" && authorities.is_empty() {
             return Err("an https endpoint needs the certificate of its authority, as PEM".into());
         }
@@ -94,9 +82,8 @@ impl S3 {
             .with_endpoint(endpoint.as_str().trim_end_matches('/'))
             .with_region(&self.region)
             .with_bucket_name(&self.bucket)
-            .with_access_key_id(&self.access_key_id)
-            .with_secret_access_key(&self.secret_access_key)
-            .with_http_connector(Http::trusting(authorities))
+            .with_credentials(Arc::new(self.key.clone()))
+            .with_http_connector(Http::trusting(authorities)?)
             // Amazon demands a checksum if the bucket locks its objects.
             .with_checksum_algorithm(Checksum::SHA256)
             // One retry gets past a stale connection. After that, another store is the better hope.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use config::{AccessKey, Bucket, Cluster, History, ObjectStore, Site, StorePlace};
+use config::{Bucket, Cluster, History, ObjectStore, Site, StorePlace};
 use node::offloading::Settings;
-use objects::{Backend, Deadlines, Key, Location, S3, SEGMENT_LEN, Stores};
+use objects::{AccessKey, Backend, Deadlines, Key, KeySource, Location, S3, SEGMENT_LEN, Stores};
 
 /// Reads prefer the stores in `site`.
 pub fn open_stores(cluster: &Cluster, site: Option<Site>) -> Result<Option<Arc<Stores>>> {
@@ -41,18 +41,14 @@ fn backend(ObjectStore { name, place, .. }: &ObjectStore) -> Result<Backend> {
     let location = match place {
         StorePlace::Folder(folder) => Location::Folder(folder.clone()),
         StorePlace::S3(settings) => {
-            let AccessKey { access_key_id, secret_access_key } = settings.access_key()?;
-            let authorities_pem = settings.authorities_pem()?;
+            let (authorities_pem, file) = (settings.authorities_pem()?, settings.clone());
+            let key = KeySource::new(move || {
+                let config::AccessKey { access_key_id, secret_access_key, session_token } =
+                    file.access_key().map_err(|error| error.to_string())?;
+                Ok(AccessKey { id: access_key_id, secret: secret_access_key, session_token })
+            });
             let Bucket { endpoint, region, bucket, prefix, .. } = settings.clone();
-            Location::S3(S3 {
-                endpoint,
-                region,
-                bucket,
-                prefix,
-                access_key_id,
-                secret_access_key,
-                authorities_pem,
-            })
+            Location::S3(S3 { endpoint, region, bucket, prefix, key, authorities_pem })
         }
     };
     Ok(Backend::open(name, location)?)

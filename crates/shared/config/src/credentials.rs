@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// The PEM files of a certificate and its private key.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
 pub struct Credentials {
     pub cert: PathBuf,
     pub key: PathBuf,

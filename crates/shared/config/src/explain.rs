@@ -36,7 +36,7 @@ fn tls_cause(error: &rustls::Error) -> Option<&'static str> {
             "it belongs to another cluster, or the ca.pem here is not this cluster's"
         }
         InvalidCertificate(Fault::NotValidForNameContext { .. }) => {
-            "another node answers at that address, so check the cluster file"
+            "another node answers at that address, or a load balancer does; give each node's own address"
         }
         InvalidCertificate(Fault::ExpiredContext { .. } | Fault::NotValidYetContext { .. }) => {
             "its certificate has expired or is not valid yet, or this machine's clock is wrong"

@@ -2,6 +2,9 @@
 //!
 //! In the file, a path may be relative to the file itself, so that the directory can be copied
 //! anywhere. In memory every path is absolute, so that no caller has to resolve one.
+//!
+//! Operators edit the file by hand, so every part of it refuses a key that it does not know. A misspelt
+//! one would otherwise have no effect, and be erased by the next save.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -19,6 +22,7 @@ use crate::node::check_layout;
 use crate::{Credentials, Error, Follows, History, Loss, Node, Origin, Predecessor, Site, Standby};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
 pub struct Cluster {
     /// Where this was loaded from, and is saved to.
     #[serde(skip)]

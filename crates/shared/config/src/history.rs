@@ -23,16 +23,44 @@ pub struct History {
 }
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(try_from = "TypedStore")]
 pub struct ObjectStore {
     pub name: String,
     /// The site that it would be lost with, if any. That site's nodes read from it first.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub site: Option<Site>,
     #[serde(flatten)]
     pub place: StorePlace,
 }
 
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+/// A store as the file has it. Serde cannot refuse unknown keys beside a flattened field.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TypedStore {
+    name: String,
+    site: Option<Site>,
+    folder: Option<PathBuf>,
+    s3: Option<Bucket>,
+}
+
+impl TryFrom<TypedStore> for ObjectStore {
+    type Error = String;
+
+    fn try_from(TypedStore { name, site, folder, s3 }: TypedStore) -> Result<Self, String> {
+        let place = match (folder, s3) {
+            (Some(folder), None) => StorePlace::Folder(folder),
+            (None, Some(bucket)) => StorePlace::S3(bucket),
+            _ => {
+                return Err(format!(
+                    "the store {name:?} needs either `folder` or `s3`, and not both"
+                ));
+            }
+        };
+        Ok(Self { name, site, place })
+    }
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StorePlace {
     /// Every data node must have it mounted at this path.
@@ -56,19 +84,23 @@ pub struct Bucket {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct AccessKey {
     pub access_key_id: String,
     pub secret_access_key: String,
+    /// A temporary key has one.
+    pub session_token: Option<String>,
 }
 
 impl Bucket {
     pub fn access_key(&self) -> Result<AccessKey, Error> {
         const ACTION: &str = "read an object store's credentials";
-        let text = fs::read(&self.credentials).of_file(ACTION, &self.credentials)?;
+        let text = fs::read_to_string(&self.credentials).of_file(ACTION, &self.credentials)?;
         // The parser's own message could quote the secret.
-        let key = serde_json::from_slice(&text).map_err(
-            |_| "it must be JSON with the strings `access_key_id` and `secret_access_key`",
-        );
+        let key = serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|_| {
+            "it must be JSON with the strings `access_key_id` and `secret_access_key`, perhaps \
+             `session_token`, and no other key"
+        });
         key.of_file(ACTION, &self.credentials)
     }
 

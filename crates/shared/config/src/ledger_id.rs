@@ -34,6 +34,7 @@ pub fn new_ledger_id(after: Option<Uuid>) -> Uuid {
 
 /// The ledger that this one was recovered or restored from.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
 pub struct Predecessor {
     pub ledger: Uuid,
     pub loss: Loss,

@@ -19,6 +19,7 @@ const PARTITIONS_MAX: u16 = 256;
 const NAME_LENGTH_MAX: usize = 32;
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
 pub struct Node {
     pub name: String,
     pub site: Site,

@@ -12,6 +12,7 @@ use meridian_config::{
 };
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+use serde_json::{Value, json};
 use service::Caller;
 use tempfile::TempDir;
 
@@ -64,6 +65,38 @@ fn a_restored_ledger_s_id_is_greater_than_both_the_backup_s_and_the_old_cluster_
         let new = Cluster::load(&file).unwrap();
         assert!(new.id > ahead);
         assert_eq!(new.predecessor, Some(origin));
+    }
+}
+
+#[test]
+fn a_key_that_would_be_ignored_is_refused_by_name_anywhere_in_the_cluster_file() {
+    let (_directory, cluster) = create();
+    let mut sound: Value = serde_json::from_slice(&fs::read(&cluster.file).unwrap()).unwrap();
+    let bucket = json!({ "endpoint": "", "region": "", "bucket": "", "credentials": "key.json" });
+    let stores = json!([{ "name": "north", "folder": "/old" }, { "name": "south", "s3": bucket }]);
+    sound["history"] = json!({ "keep_local": "1 GB", "stores": stores });
+    sound["predecessor"] = json!({ "ledger": uuid::Uuid::nil(), "loss": "unknown" });
+    let load = |file: &Value| {
+        fs::write(&cluster.file, file.to_string()).unwrap();
+        Cluster::load(&cluster.file)
+    };
+    let loaded = load(&sound).unwrap();
+    loaded.save().unwrap();
+    assert_eq!(Cluster::load(&cluster.file).unwrap(), loaded);
+    for (place, key) in [
+        ("", "History"),
+        ("/nodes/0", "Since"),
+        ("/operator", "ca"),
+        ("/members/7", "keys"),
+        ("/predecessor", "Loss"),
+        ("/history/stores/0", "Site"),
+        ("/history/stores/1", "folder"),
+        ("/history/stores/1/s3", "Prefix"),
+    ] {
+        let mut slip = sound.clone();
+        slip.pointer_mut(place).unwrap()[key] = "a".into();
+        let error = load(&slip).expect_err(key).to_string();
+        assert!(error.contains(&format!("`{key}`")), "{error}");
     }
 }
 

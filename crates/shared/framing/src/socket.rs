@@ -70,6 +70,11 @@ impl<S: AsyncBufRead + AsyncWrite + Unpin> Socket<S> {
         Ok(())
     }
 
+    /// Whether the stream has passed on all that it has taken.
+    pub fn is_flushed(&self) -> bool {
+        self.is_flushed
+    }
+
     pub fn bytes_written(&self) -> u64 {
         self.written
     }

@@ -57,8 +57,17 @@ fn judge(from: Site, to: Site, time: Duration) -> (Verdict, Duration) {
 }
 
 /// Returns the median, and whether anything listens.
-fn round_trip(address: &str) -> io::Result<(Duration, bool)> {
-    let address = address.to_socket_addrs()?.next().ok_or(ErrorKind::NotFound)?;
+fn round_trip(name: &str) -> io::Result<(Duration, bool)> {
+    let mut measured = Err(ErrorKind::NotFound.into());
+    for address in name.to_socket_addrs()? {
+        if !matches!(measured, Ok((_, true))) {
+            measured = round_trip_to(address).or_else(|error| measured.map_err(|_| error));
+        }
+    }
+    measured
+}
+
+fn round_trip_to(address: std::net::SocketAddr) -> io::Result<(Duration, bool)> {
     let (mut times, mut listens) = (Vec::new(), false);
     for _ in 0..PROBES {
         let started = Instant::now();

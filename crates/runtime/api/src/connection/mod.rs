@@ -179,7 +179,17 @@ impl<P: Protocol> Connection<P> {
             wants_more &= input.is_empty() || has_time();
             wants_more
         });
-        if let Err(error) = socket.write(context, protocol.output()).and(read) {
+        let written = socket.write(context, protocol.output());
+        // An HTTP/1.1 client may close its own side and still want its answers: see RFC 9112, section 9.6.
+        let read = read.or_else(|error| {
+            let is_owed = requests.is_answering()
+                || protocol.can_continue()
+                || protocol.has_unsent()
+                || !socket.is_flushed();
+            let is_half_closed = !P::IS_MULTIPLEXED && error.kind() == io::ErrorKind::UnexpectedEof;
+            if is_half_closed && is_owed { Ok(()) } else { Err(error) }
+        });
+        if let Err(error) = written.and(read) {
             debug!(%error, "a connection has ended");
             return Err(End::Left);
         }

@@ -90,6 +90,11 @@ impl Requests {
         self.open.is_empty()
     }
 
+    /// Whether a request has come whole, and its response has not ended.
+    pub fn is_answering(&self) -> bool {
+        self.open.values().any(|request| !matches!(request, Request::Arriving(_)))
+    }
+
     pub fn handle(&mut self, event: Event, protocol: &mut impl Protocol, now: Instant) {
         match event {
             Event::Head { stream, fields, ends } => self.begin(stream, fields, ends, protocol, now),

@@ -93,6 +93,25 @@ async fn a_client_that_ends_tls_in_good_order_is_answered_in_kind() {
 }
 
 #[tokio::test]
+async fn a_client_that_closes_its_own_side_still_gets_each_answer() {
+    let world = World::start();
+    let mut stream = secure(&world, member(7), b"http/1.1").await.into_inner();
+    world.nodes[0].behave(Behaviour::Hold);
+    for id in [1, 2] {
+        let body = order(id, 1, 2, 5).to_string();
+        let head = format!("POST /v1/transfers HTTP/1.1\r\ncontent-length: {}\r\n\r\n", body.len());
+        stream.write_all((head + &body).as_bytes()).await.unwrap();
+    }
+    stream.write_all(b"GET /never-finished").await.unwrap();
+    stream.shutdown().await.unwrap();
+    until(async || world.nodes[0].received() == 1).await;
+    world.nodes[0].behave(Behaviour::Serve);
+    let mut answers = String::new();
+    stream.read_to_string(&mut answers).await.unwrap();
+    assert_eq!(answers.matches("settled").count(), 2, "{answers}");
+}
+
+#[tokio::test]
 async fn a_client_that_pings_and_never_reads_is_held_back() {
     let world = World::start();
     let mut stream = secure(&world, member(7), b"h2").await.into_inner();

@@ -11,7 +11,9 @@ mod users;
 
 use std::time::Duration;
 
-use meridian_objects::{Backend, CONTENT_LEN, Deadlines, Error, Fault, Key, Series, Stores};
+use meridian_objects::{
+    AccessKey, Backend, CONTENT_LEN, Deadlines, Error, Fault, Key, KeySource, Series, Stores,
+};
 use uuid::Uuid;
 
 const SERIES: Series = Series { ledger: Uuid::from_u128(1), partition: 3 };
@@ -22,6 +24,10 @@ const BRIEF: Duration = Duration::from_millis(20);
 
 fn stores(backends: impl Into<Vec<Backend>>, deadlines: Deadlines) -> Stores {
     Stores::new(backends.into(), Key::derive(&[7; 16]), deadlines).unwrap()
+}
+
+fn key(id: &'static str, secret: &'static str) -> KeySource {
+    KeySource::new(|| Ok(AccessKey { id: id.into(), secret: secret.into(), session_token: None }))
 }
 
 /// No eight bytes of it are like any others, here or under another seed.

@@ -4,9 +4,9 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use meridian_objects::{Backend, Location, S3, Stores};
+use meridian_objects::{AccessKey, Backend, KeySource, Location, S3, Stores};
 
-use crate::{PATIENT, SERIES, stores};
+use crate::{PATIENT, SERIES, key, stores};
 
 /// A store on loopback, which gives this answer to every request.
 fn store_that(answer: fn(&mut TcpStream) -> io::Result<()>) -> Stores {
@@ -16,6 +16,14 @@ fn store_that(answer: fn(&mut TcpStream) -> io::Result<()>) -> Stores {
 /// A server on loopback, which is given the head of each request.
 pub fn server(
     name: &str,
+    answer: impl FnMut(&str, &mut TcpStream) -> io::Result<()> + Send + 'static,
+) -> Backend {
+    server_called_with(key("tester", "secret"), name, answer)
+}
+
+fn server_called_with(
+    key: KeySource,
+    name: &str,
     mut answer: impl FnMut(&str, &mut TcpStream) -> io::Result<()> + Send + 'static,
 ) -> Backend {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -24,8 +32,7 @@ pub fn server(
         region: "us-east-1".into(),
         bucket: "bucket".into(),
         prefix: String::new(),
-        access_key_id: "tester".into(),
-        secret_access_key: "secret".into(),
+        key,
         authorities_pem: String::new(),
     };
     std::thread::spawn(move || {
@@ -116,4 +123,31 @@ fn a_gateways_404_does_not_pass_for_a_missing_object() {
         respond(stream, "404 Not Found", "<Error><Code>NoSuchKey</Code></Error>")
     });
     assert_eq!(empty.tell_of_a_loss(SERIES.ledger), Ok(false));
+}
+
+#[test]
+fn a_replaced_key_is_used_at_once_with_its_token_and_an_unreadable_one_loses_no_object() {
+    static KEY: AtomicUsize = AtomicUsize::new(0);
+    let key = KeySource::new(|| {
+        let (id, token) =
+            *[("old", None), ("new", Some("a/b+c="))].get(KEY.load(Relaxed)).ok_or("no file")?;
+        Ok(AccessKey {
+            id: id.into(),
+            secret: "secret".into(),
+            session_token: token.map(Into::into),
+        })
+    });
+    let server = server_called_with(key, "a", |head, stream| {
+        if head.contains("Credential=new/") && head.contains("x-amz-security-token: a/b+c=") {
+            return respond(stream, "404 Not Found", "<Error><Code>NoSuchKey</Code></Error>");
+        }
+        respond(stream, "403 Forbidden", "<Error><Code>InvalidAccessKeyId</Code></Error>")
+    });
+    let stores = stores([server], PATIENT);
+    assert!(fault_of(&stores).contains("InvalidAccessKeyId"));
+    KEY.store(1, Relaxed);
+    assert_eq!(stores.faults(), [("a".into(), None)]);
+    KEY.store(2, Relaxed);
+    assert!(fault_of(&stores).contains("no file"));
+    assert!(!stores.mend(SERIES.name(0)).unwrap_err().is_loss_in(1));
 }

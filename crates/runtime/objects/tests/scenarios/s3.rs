@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
 use crate::contract::Pair;
-use crate::{BRIEF, PATIENCE, PATIENT, SERIES, assert_says, segment, stores};
+use crate::{BRIEF, PATIENCE, PATIENT, SERIES, assert_says, key, segment, stores};
 
 struct Server {
     process: Option<Child>,
@@ -84,8 +84,7 @@ impl Server {
             region: "us-east-1".into(),
             bucket: "bucket".into(),
             prefix: "old/history".into(),
-            access_key_id: "tester".into(),
-            secret_access_key: "secret".into(),
+            key: key("tester", "secret"),
             authorities_pem: self.certificate.clone().unwrap_or_default(),
         }
     }
@@ -140,7 +139,7 @@ fn a_wrong_secret_bucket_or_authority_is_named_as_the_cause() {
     let (mut server, bytes) = (Server::stopped(true), segment(0));
     server.start();
     for (settings, cause) in [
-        (S3 { secret_access_key: "wrong".into(), ..server.settings() }, "SignatureDoesNotMatch"),
+        (S3 { key: key("tester", "wrong"), ..server.settings() }, "SignatureDoesNotMatch"),
         (S3 { bucket: "absent".into(), ..server.settings() }, "NoSuchBucket"),
         (S3 { authorities_pem: self_signed().0, ..server.settings() }, "invalid peer certificate"),
     ] {
@@ -166,8 +165,8 @@ fn settings_that_cannot_work_are_refused_before_any_request() {
             S3 { endpoint: format!("https://u:p@{}", server.address), ..server.settings() },
             "no query",
         ),
-        (S3 { access_key_id: String::new(), ..server.settings() }, "access key ID"),
-        (S3 { access_key_id: "tester\r".into(), ..server.settings() }, "access key ID"),
+        (S3 { key: key("", "secret"), ..server.settings() }, "access key ID"),
+        (S3 { key: key("tester\r", "secret"), ..server.settings() }, "access key ID"),
         (S3 { bucket: "my bucket".into(), ..server.settings() }, "the bucket"),
         (S3 { authorities_pem: String::new(), ..server.settings() }, "its authority"),
     ] {

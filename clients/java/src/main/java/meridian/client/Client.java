@@ -129,6 +129,8 @@ public final class Client implements AutoCloseable {
 
   static ManagedChannel openChannel(String address, ChannelCredentials credentials) {
     return Grpc.newChannelBuilder(address, credentials)
+        // The default tries a name's addresses in turn, and never gets past one that is silent.
+        .defaultLoadBalancingPolicy("round_robin")
         .maxInboundMessageSize(REPLIES_BYTES_MAX)
         .build();
   }
