@@ -240,8 +240,14 @@ impl<const N: usize> CsvFile<N> {
         let fields = Vec::from_iter(self.records.fields().take(self.named()));
         let second = |may_lack_seconds| {
             let (columns, is_valid) = (&self.columns, &|cells: [Cell; N]| parse(cells).is_ok());
-            let Split { column, cells } =
-                Readings { fields: &fields, columns, may_lack_seconds, is_valid }.second()?;
+            let Split { column, cells } = Readings {
+                fields: &fields,
+                columns,
+                may_lack_seconds,
+                joins_accounts: true,
+                is_valid,
+            }
+            .second()?;
             let number = Vec::from_iter(fields[cells].iter().map(|cell| &*cell.text)).join(",");
             Some(self.bad(format!(
                 "the row has two readings, because its {column} also reads as one number, {:.100}. \

@@ -24,12 +24,16 @@ pub(super) struct Readings<'a, const N: usize> {
     pub columns: &'a [Column; N],
     /// Whether a reading may leave out the cell of a [`Holds::Seconds`].
     pub may_lack_seconds: bool,
+    pub joins_accounts: bool,
     pub is_valid: &'a dyn Fn([Cell; N]) -> bool,
 }
 
 impl<const N: usize> Readings<'_, N> {
+    /// If there are several, it prefers one that leaves the accounts whole, because commas in sums are likelier.
     pub fn second(&self) -> Option<Split> {
-        self.search(0, 0, &mut std::array::from_fn(|_| 0..0))
+        let search = |readings: &Self| readings.search(0, 0, &mut std::array::from_fn(|_| 0..0));
+        let any = search(self)?;
+        search(&Self { joins_accounts: false, ..*self }).or(Some(any))
     }
 
     /// Tries each way to give the cells from `cell` on to the header's columns from `place` on. `spans` has the
@@ -71,6 +75,7 @@ impl<const N: usize> Readings<'_, N> {
             Holds::Seconds => rest.is_empty() && (self.may_lack_seconds || !first.is_blank()),
             _ if rest.is_empty() => is_number,
             _ if !is_number || cells.iter().any(|cell| cell.was_quoted) => false,
+            Holds::Number if !self.joins_accounts => false,
             Holds::Number => {
                 digits <= 3 && !first.text.starts_with('0') && rest.iter().all(is_group)
             }
