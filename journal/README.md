@@ -213,6 +213,7 @@ These ten decisions explain the system, and are best read in this order.
 - [721 The policy carries recent acts](decisions/721-the-policy-carries-recent-acts.md)
 - [740 After a loss, an unknown ID needs the user's word](decisions/740-after-a-loss-an-unknown-id-needs-the-users-word.md)
 - [1121 A row with two readings is refused](decisions/1121-a-row-with-two-readings-is-refused.md)
+- [1122 Checksums from the client to the parser](decisions/1122-checksums-from-the-client-to-the-parser.md)
 
 ### Operating a cluster
 

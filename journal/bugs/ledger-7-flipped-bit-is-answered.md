@@ -1,6 +1,6 @@
 # ledger-7: A node with one flipped bit in a balance answers from it
 
-**Status:** Partly fixed. Check values follow a call from the API to the log, through its execution, and back to the API. A flip outside them can still reach a client.
+**Status:** Partly fixed. Checks follow a call from the client to the log, through its execution, and back to the client. A flip after the last check can still reach a client, and no fix is possible.
 
 **Found by:** The reviewing models of `eb8aab4`.
 
@@ -44,10 +44,9 @@ The tests are `a_call_whose_caller_has_changed_while_it_waited_does_not_go_on` a
 
 | Where | What a flip can do | Why it is open |
 |---|---|---|
-| The bytes between TLS and the parser, and between the encoder and TLS | Move the wrong money, or change an answer | No fix is possible, as below |
+| The bytes between TLS and the parser, and between the encoder and TLS, if the client sends no checksum | Move the wrong money, or change an answer | Only the client can say what it sent: see [decision 1122](../decisions/1122-checksums-from-the-client-to-the-parser.md) |
 | A value while a thread computes with it, and the one comparison with a limit | Give a wrong answer before the node halts | No fix is possible on one node |
 | A connection's stream numbers, an operator's name and roles there, pointers, and the program's own code | Misdirect a reply, or misjudge an operator's call | Much of it is in libraries. No test shows it |
-| The parts of the audit log that a waiting scan shares with its partition | Change an entry or a cut-off in one page | They have no check value in the partition either, and one for each scan would hash the whole log. `a_cutoff_that_has_changed_while_its_scan_waited_is_not_shown` is expected to fail |
 
 These were once in that table. Each test fails without its check. Speed was not measured. A transfer's gateway hashes some tens of bytes about fifteen more times for each response.
 
@@ -59,10 +58,12 @@ These were once in that table. Each test fails without its check. Speed was not 
 | Which stage each transfer of a chain is in | Each is sealed with its answer. A flip could let a transfer overtake another | `a_chain_with_a_transfer_whose_stage_has_changed_is_not_logged` |
 | The state of an admin call, a funding or a proposal, and the places of a batch's openings | They are sealed between two responses | `an_admin_call_whose_state_has_changed_while_it_waited_does_not_go_on`, `a_proposal_whose_voters_have_changed_while_it_waited_is_not_logged` |
 | The revoked voters that an operator's call has met | They are sealed | `no_approval_is_sought_once_the_revoked_voters_have_changed` |
+| The bytes of a request and of its answer | The three clients send a checksum, and demand one | `a_flipped_amount_time_or_cursor_is_not_believed`, `a_flipped_request_or_answer_in_json_is_not_believed` |
+| The audit entries and cut-offs in memory, which a waiting scan shares with its partition | Each is sealed by itself, so a scan hashes only what it shows | `a_cutoff_that_has_changed_while_its_scan_waited_is_not_shown`, `a_cutoff_in_which_a_bit_has_flipped_is_not_shown` |
 | A connection's caller | It is sealed once the connection is admitted | `a_connection_whose_caller_has_changed_acts_for_nobody` |
 
 We did not have a second node confirm each answer, which would add a hop to every call. Not even that would close the gap.
-A member that sends the amount 3, and one that sends 1 whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.
+A member that sends the amount 3, and one that sends 1 without a checksum, and whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.
 Only a client that signed its requests and asked two nodes could tell.
 
 ## Tests

@@ -13,6 +13,7 @@ mod payments;
 mod placement;
 mod record;
 mod rules;
+mod sealed;
 mod statement;
 mod timestamp;
 mod transfer;
@@ -55,6 +56,7 @@ pub use record::{
     PIECE_LEN, Piece, Posting, Record, record_checksum,
 };
 pub use rules::{Rules, UnknownRules};
+pub use sealed::Sealed;
 pub use statement::{Line, Movement, Period, Rest};
 pub use timestamp::{TimeSpan, Timestamp};
 pub use transfer::{Decision, DeclineReason, Invalid, Outcome, Transfer, TransferId};

@@ -16,7 +16,6 @@ mod operations;
 mod pages;
 mod payments;
 mod roles;
-mod sealed;
 mod standby;
 mod status;
 mod verification;
@@ -42,12 +41,12 @@ pub use finality::Finality;
 pub use history::{HistoryStatus, ObjectsStatus, StoreStatus};
 pub use machines::MachineChange;
 pub use members::{AccountList, DeclineList, MemberCall, MemberReply, OwnRefusal};
+pub use model::Sealed;
 pub use notes::NoteClass;
 pub use operations::{Handling, Operation, OperationSpec, Permission, Restriction};
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResult};
 pub use roles::{Role, Roles};
-pub use sealed::Sealed;
 pub use standby::{
     PartitionPosition, STANDBY_LAG_MAX_MS, StandbyPosition, StandbyReport, StandbyStop,
     standby_operator,

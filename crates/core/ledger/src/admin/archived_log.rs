@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use model::encoding::Checksum;
-use model::{ArchiveOffset, AuditEntry, CutoffReport, PIECE_LEN, Piece, Record, StepKey};
+use model::{ArchiveOffset, AuditEntry, CutoffReport, PIECE_LEN, Piece, Record, Sealed, StepKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,7 @@ const FRAMED_PIECE_LEN: u64 = PIECE_LEN as u64 + 8;
 pub(crate) struct ArchivedLog {
     pub entries: List,
     pub cutoffs: List,
-    pub latest_cutoff: Option<Arc<CutoffReport>>,
+    pub latest_cutoff: Option<Arc<Sealed<CutoffReport>>>,
     pub window: DedupWindow<RecentOutcome>,
 }
 
@@ -43,7 +43,7 @@ impl ArchivedLog {
 
     pub fn push_cutoff(&mut self, report: CutoffReport, records: &mut NewRecords) {
         self.cutoffs.push(&report, true, records);
-        self.latest_cutoff = Some(Arc::new(report));
+        self.latest_cutoff = Some(Arc::new(report.into()));
     }
 }
 

@@ -6,9 +6,12 @@
 //! What was written before [`Rules::OVERSIGHT`](crate::Rules::OVERSIGHT) stays in memory, in persistent
 //! collections, which a checkpoint shares instead of copying. The rest is in `archived_log`.
 
+use std::ops::Deref;
+
 use model::{
     AdminOpId, AdminOutcome, Approval, ArchiveOffset, Attribution, AuditAction, AuditEntry, Cutoff,
-    CutoffNumber, CutoffReport, CutoffTotals, MemberId, PartitionId, Record, StepKey, Upgrade,
+    CutoffNumber, CutoffReport, CutoffTotals, MemberId, PartitionId, Record, Sealed, StepKey,
+    Upgrade,
 };
 use rpds::{RedBlackTreeMapSync, VectorSync};
 use serde::{Deserialize, Serialize};
@@ -18,10 +21,10 @@ use crate::{Admin, Books, CallRef, RecentOutcome};
 /// The part of the audit log that lies in memory.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct AuditLog {
-    entries: VectorSync<(u64, Attribution, AuditAction)>,
+    entries: VectorSync<Sealed<(u64, Attribution, AuditAction)>>,
     /// For each finished operation, its place in `entries` and the call that caused it.
     finished: RedBlackTreeMapSync<AdminOpId, (usize, CallRef)>,
-    cutoffs: VectorSync<Cutoff>,
+    cutoffs: VectorSync<Sealed<Cutoff>>,
 }
 
 impl AuditLog {
@@ -43,7 +46,7 @@ impl AuditLog {
     }
 
     fn cutoff(&self, number: u64) -> Option<&Cutoff> {
-        self.cutoffs.get(usize::try_from(number.checked_sub(1)?).ok()?)
+        self.cutoffs.get(usize::try_from(number.checked_sub(1)?).ok()?).map(Deref::deref)
     }
 
     /// A cut-off for a caller, without its totals. A member is shown only its own position.
@@ -59,7 +62,7 @@ impl AuditLog {
 
     pub(crate) fn entries_after(&self, number: u64) -> impl Iterator<Item = AuditEntry> {
         (usize::try_from(number).unwrap_or(usize::MAX)..self.entries.len()).map(|place| {
-            let (number, attribution, action) = self.entries[place].clone();
+            let (number, attribution, action) = self.entries[place].clone().open();
             AuditEntry { number, attribution, action, recorded: None, approval: None }
         })
     }
@@ -102,12 +105,13 @@ impl Admin {
         let in_memory = &mut self.audit_log.cutoffs;
         if self.oversight.is_off() {
             if let Some(totals) = totals {
-                books.state.payments.cutoff_totals.insert_mut(cutoff.number, totals);
+                books.state.payments.cutoff_totals.insert_mut(cutoff.number, totals.into());
             }
-            return in_memory.push_back_mut(cutoff);
+            return in_memory.push_back_mut(cutoff.into());
         }
         let log = &mut self.oversight.log;
-        let previous = log.latest_cutoff.as_ref().map(|it| &it.cutoff).or(in_memory.last());
+        let previous = log.latest_cutoff.as_ref().map(|latest| &latest.cutoff);
+        let previous = previous.or_else(|| in_memory.last().map(Deref::deref));
         let report = CutoffReport::new(cutoff, previous).with_totals(totals.as_ref());
         log.push_cutoff(report, &mut books.records);
     }
@@ -140,7 +144,7 @@ impl Admin {
     ) {
         let (number, recorded) = (self.audit_entry_count() + 1, Some(books.time()));
         if self.oversight.is_off() {
-            self.audit_log.entries.push_back_mut((number, attribution, action));
+            self.audit_log.entries.push_back_mut((number, attribution, action).into());
         } else {
             let entry = AuditEntry { number, attribution, action, recorded, approval };
             self.oversight.log.push_entry(&entry, &mut books.records);

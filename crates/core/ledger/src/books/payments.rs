@@ -1,7 +1,7 @@
 //! The state that [`Rules::PAYMENTS`] add to the books, with the latest decisions of steps.
 
 use model::encoding::Words;
-use model::{ArchiveOffset, CutoffNumber, CutoffTotals, Rules, StepKey};
+use model::{ArchiveOffset, CutoffNumber, CutoffTotals, Rules, Sealed, StepKey};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ pub(crate) struct Payments {
     pub ladders: Ladders,
     pub running_totals: RunningTotals,
     /// Only the admin partition uses this.
-    pub cutoff_totals: RedBlackTreeMapSync<CutoffNumber, CutoffTotals>,
+    pub cutoff_totals: RedBlackTreeMapSync<CutoffNumber, Sealed<CutoffTotals>>,
 }
 
 impl Remembered for RecentStep {

@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use model::{
-    ArchiveOffset, AuditEntry, CutoffNumber, CutoffReport, CutoffTotals, MemberId, Record,
+    ArchiveOffset, AuditEntry, CutoffNumber, CutoffReport, CutoffTotals, MemberId, Record, Sealed,
 };
 use rpds::RedBlackTreeMapSync;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::admin::archived_log::List;
 use crate::{AuditLog, Partition, ScanResult};
@@ -32,18 +32,26 @@ pub enum AuditRequest {
     },
 }
 
-/// It is serialized only for its check value, which leaves out what it shares with the partition.
+/// It is serialized only for its check value, which leaves out what it shares with the partition. Each entry and
+/// cut-off there is sealed by itself.
 #[derive(Clone, Debug, Serialize)]
 pub struct AuditScan {
     request: AuditRequest,
     #[serde(skip)]
     in_memory: AuditLog,
     #[serde(skip)]
-    totals_in_memory: RedBlackTreeMapSync<CutoffNumber, CutoffTotals>,
+    totals_in_memory: RedBlackTreeMapSync<CutoffNumber, Sealed<CutoffTotals>>,
     entries: List,
     cutoffs: List,
-    #[serde(skip)]
-    latest_cutoff: Option<Arc<CutoffReport>>,
+    #[serde(serialize_with = "only_its_seal")]
+    latest_cutoff: Option<Arc<Sealed<CutoffReport>>>,
+}
+
+fn only_its_seal<S: Serializer>(
+    report: &Option<Arc<Sealed<CutoffReport>>>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    report.as_deref().map(Sealed::check_value).serialize(serializer)
 }
 
 impl Partition {
@@ -121,7 +129,7 @@ impl AuditScan {
             let report = match (place.checked_sub(in_memory), &self.latest_cutoff) {
                 (None, _) => {
                     let report = self.in_memory.cutoff_report(number, member)?;
-                    report.with_totals(self.totals_in_memory.get(&number))
+                    report.with_totals(self.totals_in_memory.get(&number).map(|totals| &**totals))
                 }
                 (_, Some(latest)) if latest.number == number => latest.part_for(member),
                 (Some(place), _) => {
@@ -141,18 +149,37 @@ impl AuditScan {
 }
 
 #[cfg(test)]
-mod known_issues {
+mod tests {
+    use model::{Cutoff, PartitionId, Placement, check_value_of};
+
     use super::*;
-    use crate::{PartitionId, Placement, check_value_of};
+
+    const LATEST: AuditRequest = AuditRequest::Cutoffs { after: None, limit: 1, member: None };
+
+    fn partition() -> Partition {
+        Partition::new(
+            PartitionId(0),
+            Placement { key: [0; 16], partitions: 1.try_into().unwrap() },
+        )
+    }
 
     #[test]
-    #[should_panic(expected = "the change is not noticed")]
     fn a_cutoff_that_has_changed_while_its_scan_waited_is_not_shown() {
-        let placement = Placement { key: [0; 16], partitions: 1.try_into().unwrap() };
-        let request = AuditRequest::Cutoffs { after: None, limit: 1, member: None };
-        let mut scan = Partition::new(PartitionId(0), placement).plan_audit(request);
+        let mut scan = partition().plan_audit(LATEST);
         let check = check_value_of(&scan);
-        scan.latest_cutoff = Some(CutoffReport::default().into());
+        scan.latest_cutoff = Some(Sealed::from(CutoffReport::default()).into());
         assert_ne!(check_value_of(&scan), check, "the change is not noticed");
+    }
+
+    #[test]
+    #[should_panic(expected = "this node's memory is corrupt")]
+    fn a_cutoff_in_which_a_bit_has_flipped_is_not_shown() {
+        let (mut partition, cutoff) =
+            (partition(), Cutoff { number: CutoffNumber(1), ..Cutoff::default() });
+        let log = &mut partition.admin.oversight.log;
+        log.push_cutoff(CutoffReport::new(cutoff, None), &mut partition.books.records);
+        let latest = Arc::make_mut(log.latest_cutoff.as_mut().unwrap()).corrupt();
+        latest.cutoff.positions.insert(7.try_into().unwrap(), Default::default());
+        partition.plan_audit(LATEST).run(&mut |_| None, &|| false);
     }
 }

@@ -2,8 +2,9 @@
 
 use std::ops::Deref;
 
-use model::check_value_of;
-use serde::Serialize;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::check_value_of;
 
 /// A value that waits in this node's memory. It cannot be read without being compared with its check value,
 /// and a mismatch stops the process.
@@ -32,6 +33,11 @@ impl<T: Serialize> Sealed<T> {
         &self.value
     }
 
+    /// It stands for the value in the check value of what holds it, which then need not read all of it.
+    pub fn check_value(&self) -> u64 {
+        self.check
+    }
+
     /// Lets a test change the value as bad memory would.
     pub fn corrupt(&mut self) -> &mut T {
         &mut self.value
@@ -57,6 +63,19 @@ impl<T: Serialize> Deref for Sealed<T> {
     fn deref(&self) -> &T {
         self.check();
         &self.value
+    }
+}
+
+/// It is encoded as its value alone, and a value that has changed is not stored.
+impl<T: Serialize> Serialize for Sealed<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (**self).serialize(serializer)
+    }
+}
+
+impl<'de, T: Deserialize<'de> + Serialize> Deserialize<'de> for Sealed<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::deserialize(deserializer).map(Self::from)
     }
 }
 
