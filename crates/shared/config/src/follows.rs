@@ -10,6 +10,7 @@ use crate::{Cluster, Credentials, Loss, Node, NodePlan, Predecessor, Site};
 
 /// What makes a cluster a standby.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
 pub struct Follows {
     pub ledger: FollowedLedger,
     /// The files of the operator `standby`, with which the data machines call that ledger.
@@ -17,6 +18,7 @@ pub struct Follows {
 }
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
 pub struct FollowedLedger {
     pub id: Uuid,
     /// An earlier ledger that became this one without a loss. Its archives begin this one's.
