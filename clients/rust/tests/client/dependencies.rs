@@ -6,7 +6,7 @@ use std::process::Command;
 /// The only crates of ours that the client may link. Any other is part of the server or of its
 /// tests.
 const OURS: [&str; 5] =
-    ["meridian-client", "meridian-config", "meridian-ledger", "meridian-service", "meridian-wire"];
+    ["meridian-client", "meridian-config", "meridian-model", "meridian-service", "meridian-wire"];
 
 /// The server's consensus, HTTP routing, metrics and certificate generation.
 const SERVER_LIBRARIES: [&str; 4] = ["raft", "axum", "prometheus", "rcgen"];
