@@ -236,6 +236,7 @@ These ten decisions explain the system, and are best read in this order.
 - [201 `meridian doctor` needs no running node, and says what it cannot tell](decisions/201-doctor-needs-no-running-node.md)
 - [274 A release is one script, and its package starts nothing](decisions/274-a-release-is-one-script.md)
 - [286 Watching the business](decisions/286-watching-the-business.md)
+- [1001 Old rules only replay, behind one gate in the leaders](decisions/1001-old-rules-only-replay.md)
 
 ### Backup and disaster recovery
 
@@ -278,6 +279,7 @@ These ten decisions explain the system, and are best read in this order.
 - [133: Build once, and run the tests side by side](decisions/133-tests-side-by-side.md)
 - [134: A somewhat cheaper simulator, in the one build](decisions/134-a-cheaper-simulator.md)
 - [158 One Go checker](decisions/158-one-go-checker.md)
+- [1000 The ledger and the node are layers, above a crate for the model](decisions/1000-layers-of-the-ledger-and-the-node.md)
 
 ## Reports
 

@@ -18,7 +18,7 @@ A random search of 6,000 sequences of faults then found the case in `a_slow_answ
 `a_site_that_has_heard_only_slow_reports_doubts_every_time_within_their_round_trip` shows it, and fails without that.
 
 **Its holds** ended early by as much. They now end only once the earliest possible time has passed. Holds end up to their entry's time, so the leader logs that command in an entry of its own, with that time.
-The epoch's time is the greatest of its entries', so no settlement time changes, and no new rules are needed. Before rules 5 an entry's time does not count, and a hold can still end with an earlier one.
+The epoch's time is the greatest of its entries', so no settlement time changes, and no new rules are needed. Before rules 5 an entry's time did not count. Those rules now [only replay](../decisions/1001-old-rules-only-replay.md), which `ledger_of_an_earlier_release_ends_no_hold_early` checks.
 `a_fast_site_that_has_heard_only_slow_reports_ends_no_hold_and_no_deadline_early` fails without the fix. The script `site_that_starts_fast_beside_a_slow_witness_ends_no_hold_early` failed 36 of 36 runs under rules 3, for that reason.
 On real processes, a lone site started 500 ms fast with a round trip of 350 ms to the witness. A hold ended 476 ms early before, and 47 and 39 ms late now.
 

@@ -19,5 +19,5 @@ A ledger that an earlier release switched to those may have met the bug then.
 **Earlier cases.** A `conflict` is not stored. What the bug left behind is a funding with a transfer's ID. `meridian verify` names each, and `a_funding_that_has_a_transfers_id_is_named` tests that.
 Rules 1 allowed such a funding, so the verdict stays `sound`. It costs a reading of the audit log up to rules 4, and a lookup for each funding there.
 
-**Why those have no fix.** The answer has been given and the money has moved, and a log must replay as it ran. `a_late_funding_with_a_transfers_id_has_no_effect_under_rules_3` is therefore expected to fail.
-No new case can arise, since it takes a switch from rules 1 to rules 2 or 3.
+**Why those have no fix.** The answer has been given and the money has moved, and a log must replay as it ran. `a_late_funding_with_a_transfers_id_replays_as_rules_3_made_it` holds it to that.
+No new case can arise, since [old rules only replay](../decisions/1001-old-rules-only-replay.md). The gateway's half of the fix went with them, and `funding_that_the_earlier_release_left_in_the_log_gets_no_conflict` replaced its script.

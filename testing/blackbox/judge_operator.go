@@ -202,7 +202,7 @@ func (v *Verdict) judgeLoggedPayments() {
 			}
 		}
 	}
-	_, switched := v.switchOfRules()
+	switched := v.switchOfRules()
 	for id := range byOperator {
 		if f := v.fates[id]; f != nil && f.acked != never && f.sent > switched && !byMember[id] && len(v.byKind["log"]) > 0 {
 			v.require(len(logged[id]) > 0 && logged[id][0].Outcome == f.Got.Outcome, logsOperatorsPayments, logged[id], f)

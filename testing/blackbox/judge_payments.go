@@ -27,7 +27,7 @@ const (
 	returnsAreBounded   = "P11: the returns never exceed what was settled"
 	returnRunsOnce      = "P11: a return takes effect at most once"
 	deadlineIsKept      = "P13: nothing succeeds at or after its deadline"
-	waitsForTheSwitch   = "upgrade: payments are refused until the switch, and never after it"
+	waitsForTheSwitch   = "upgrade: the new program refuses no call for its rules"
 )
 
 // A Payment is what the record says of one ID.
@@ -315,16 +315,9 @@ func (v *Verdict) judgeLookupOf(p *Payment, c *Call) {
 	}
 }
 
-// judgeTheSwitch requires `not_enabled` until `meridian upgrade` is first run with every machine up, and forbids it
-// once that has succeeded.
+// judgeTheSwitch forbids `not_enabled`, which only the older program may say.
 func (v *Verdict) judgeTheSwitch() {
-	begun, done := v.switchOfRules()
 	for _, c := range slices.Concat(v.byKind["transfer"], v.byKind["return"], v.byKind["position"]) {
-		if c.isTooEarly() {
-			v.counts["calls that came before the switch"]++
-			v.require(c.Sent < done, waitsForTheSwitch, c)
-		} else if c.HTTP == 200 && (c.Kind != "transfer" || c.Got.Outcome == "held") {
-			v.require(c.Answered > begun, waitsForTheSwitch, c)
-		}
+		v.require(!c.isTooEarly() || v.isFromOlder(c), waitsForTheSwitch, c)
 	}
 }

@@ -9,9 +9,6 @@ import (
 	"time"
 )
 
-// The label of a `meridian upgrade` that was run before any other, while a machine was down.
-const withoutAMachine = "without a machine"
-
 func installTheOlder() {
 	if *older == "" {
 		check(errors.New("upgrade needs -older PROGRAM, which is a build of an earlier release"))
@@ -24,12 +21,12 @@ func runUpgrade(dir string) bool {
 	return runWithScript(dir, (*Lab).upgrade)
 }
 
-// upgrade spends a third of the time on the older program, and a sixth on the new one with the old rules.
+// upgrade spends a third of the time on the older program. The new one switches the rules by itself, amid the first faults.
 func (l *Lab) upgrade(until time.Time) {
 	l.injectFaults(l.accidents(), time.Now().Add(length()/3))
 	steps := []*Call{l.migrate()}
 	l.injectFaults(l.accidents(), time.Now().Add(length()/6))
-	steps = append(steps, l.switchRules()...)
+	steps = append(steps, l.askForTheNewestRules())
 	record := openRecorder(filepath.Dir(l.dir), recoveriesFile)
 	record.add(steps...)
 	record.close()
@@ -55,34 +52,12 @@ func (l *Lab) migrate() *Call {
 	return stop
 }
 
-// switchRules runs `meridian upgrade` while a machine is down, then amid faults until it succeeds, and then once more.
-func (l *Lab) switchRules() (attempts []*Call) {
-	attempt := func(label string) (isDone bool) {
-		call := &Call{Kind: "upgrade", Label: label, Sent: now()}
-		result := l.command("upgrade")
-		call.Answered, call.Got.Message = now(), result.Output+result.Stderr
-		call.Got.Outcome = map[int]string{0: "done", 1: "refused", 2: "unknown"}[result.Status]
-		attempts = append(attempts, call)
-		return result.Status == 0
-	}
-	absent := l.machines()[l.random.IntN(len(l.machines()))]
-	l.do("kill", absent)
-	l.expectService("without-" + absent)
-	attempt(withoutAMachine)
-	l.do("start", absent)
-	for isDone, tries := false, 0; !isDone && tries < 10; tries++ {
-		l.leader()
-		target := l.nodeIn("a")
-		if seen := l.status(); len(seen.Partitions) > 0 && seen.Partitions[0].Leader != "" {
-			target = seen.Partitions[0].Leader // It logs the switch.
-		}
-		faults := append(l.faultsOfOneNode(), l.faultsOfSites(false)...)
-		together(func() { isDone = attempt("amid a fault") }, func() {
-			sleep(l.random.IntN(20 + 30*tries))
-			faults[l.random.IntN(len(faults))](target)
-		})
-	}
+// askForTheNewestRules runs `meridian upgrade`, which must find them in force.
+func (l *Lab) askForTheNewestRules() *Call {
 	l.leader()
-	attempt("last")
-	return attempts
+	call := &Call{Kind: "upgrade", Sent: now()}
+	result := l.command("upgrade")
+	call.Answered, call.Got.Message = now(), result.Output+result.Stderr
+	call.Got.Outcome = map[int]string{0: "done", 1: "refused", 2: "unknown"}[result.Status]
+	return call
 }

@@ -5,14 +5,9 @@ package main
 import "slices"
 
 var upgradePlantings = []Planting{
-	{needsEveryMachine, func(p *EditedRecord) { p.edit("upgrade", isLabelled(withoutAMachine)).Got.Outcome = "done" }},
-	{switchesAndIsShown, func(p *EditedRecord) { p.edit("upgrade", isLabelled("last")).Got.Outcome = "refused" }},
+	{switchesAndIsShown, func(p *EditedRecord) { p.edit("upgrade", isAny).Got.Outcome = "refused" }},
 	{switchesAndIsShown, func(p *EditedRecord) {
 		p.editAll("log", isAny, func(c *Call) { c.Got.Entries = nil })
-	}},
-	{decidesAsBefore, func(p *EditedRecord) {
-		id := p.edit("transfer", func(c *Call) bool { return p.hasATwin(c) && p.clean.isFromOlder(c) }).Ask.ID
-		p.editAll("transfer", hasID(id), func(c *Call) { c.HTTP = 409 })
 	}},
 	// What is excused in the older program, and under its rules, is not excused afterwards.
 	{sharesNoID, func(p *EditedRecord) { p.edit("change", p.conflictsAfterTheSwitch).HTTP = 200 }},
@@ -28,8 +23,8 @@ var upgradePlantings = []Planting{
 
 func isLabelled(label string) func(*Call) bool { return func(c *Call) bool { return c.Label == label } }
 
-// conflictsAfterTheSwitch reports whether a funding lost its ID, and was first sent after `meridian upgrade` succeeded.
+// conflictsAfterTheSwitch reports whether a funding lost its ID, and was first sent after the migration.
 func (p *EditedRecord) conflictsAfterTheSwitch(c *Call) bool {
-	_, done := p.clean.switchOfRules()
+	done := p.clean.switchOfRules()
 	return c.HTTP == 409 && !slices.ContainsFunc(p.clean.byKind["change"], func(it *Call) bool { return it.Ask.ID == c.Ask.ID && it.Sent < done })
 }

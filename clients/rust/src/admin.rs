@@ -33,8 +33,6 @@ pub enum AdminError {
     NeedsApproval(Box<str>),
     #[error("this ID was already used for a different operation, so this one was not carried out")]
     Conflict,
-    #[error("{}", wire::Problem::not_enabled())]
-    NotEnabled,
     #[error(transparent)]
     NoAnswer(#[from] NoAnswer),
     #[error(transparent)]
@@ -112,7 +110,6 @@ impl Client {
             Reply::Forbidden => Some(Err(AdminError::Forbidden)),
             Reply::NeedsApproval(act) => Some(Err(AdminError::NeedsApproval(act))),
             Reply::Conflict => Some(Err(AdminError::Conflict)),
-            Reply::NotEnabled => Some(Err(AdminError::NotEnabled)),
             other => accept(other).map(Ok),
         };
         self.retry_until_final(call, accept).await?

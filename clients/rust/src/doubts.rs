@@ -1,7 +1,7 @@
 //! Keeps a refusal from passing for final while an earlier attempt can still take effect.
 //!
-//! The cause of a refusal can pass: an account is opened, a hold is posted, an act is approved, or the
-//! rules are switched. An earlier attempt that waits in a frozen node would then take effect, and a bank
+//! The cause of a refusal can pass: an account is opened, a hold is posted, or an act is
+//! approved. An earlier attempt that waits in a frozen node would then take effect, and a bank
 //! that had been told "not paid" would pay twice. [`Reply::finality`] says which refusals those are.
 
 use std::collections::HashMap;

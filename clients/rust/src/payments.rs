@@ -26,8 +26,6 @@ pub enum PaymentAnswer {
     /// The step does not fit the earlier ones. It used nothing up. If it came too early, keep a
     /// return's ID, since an attempt from before a restart can take effect once the step before it has.
     Invalid(BadStep),
-    /// The ledger's rules have no payments yet. The step used nothing up.
-    NotEnabled,
     /// The caller is an operator, and a second one must approve the step. It used nothing up.
     NeedsApproval,
 }
@@ -45,7 +43,6 @@ impl PaymentAnswer {
             Reply::DebitNotOpen => Self::DebitNotOpen,
             Reply::BatchStopped => Self::BatchStopped,
             Reply::NeedsApproval(_) => Self::NeedsApproval,
-            Reply::NotEnabled => Self::NotEnabled,
             _ => return None,
         })
     }
@@ -71,7 +68,6 @@ impl From<PaymentAnswer> for Reply {
             PaymentAnswer::BatchStopped => Self::BatchStopped,
             PaymentAnswer::Invalid(why) => PaymentReply::Invalid(why).into(),
             PaymentAnswer::NeedsApproval => Self::NeedsApproval(Box::default()),
-            PaymentAnswer::NotEnabled => Self::NotEnabled,
         }
     }
 }

@@ -19,7 +19,6 @@ use config::{
     Amendment, Certificate, Cluster, Identity, Node, Policy, REVOCATION_SPREADS_WITHIN, Serial,
     Site,
 };
-use ledger::Rules;
 use serde_json::{Value, json};
 use service::{Call, Caller, Reply, Status};
 use tokio::task::JoinSet;
@@ -182,9 +181,7 @@ fn unconfirmed(cluster: &mut Cluster, answers: &Answers) -> Result<Unconfirmed> 
     };
     let data_nodes = view.nodes.iter().filter(|it| it.site != Site::Witness.name());
     let mut unused = BTreeSet::from_iter(data_nodes.map(|it| it.name.clone()));
-    // Before rules 8, a node may be of a release that takes any machine's word.
-    let is_upgraded = views.iter().any(|it| it.rules >= Some(Rules::V8.get()));
-    unused.retain(|name| is_current && is_upgraded && !views.iter().any(|view| counts(name, view)));
+    unused.retain(|name| is_current && !views.iter().any(|view| counts(name, view)));
     Ok(Unconfirmed { missing, unused })
 }
 

@@ -74,7 +74,7 @@ impl AdminAnswer {
             Reply::Conflict => Self::Conflict,
             Reply::Forbidden => Self::Forbidden,
             Reply::NeedsApproval(_) => Self::NeedsApproval,
-            Reply::Retry(_) | Reply::NotEnabled => return None,
+            Reply::Retry(_) => return None,
             _ => Self::Unrelated,
         })
     }

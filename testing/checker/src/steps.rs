@@ -14,7 +14,7 @@ pub struct StepAttempt {
     pub site: Site,
     pub call: PaymentCall,
     pub sent: Time,
-    /// `None` if there was no reply, or if it was `retry` or `not_enabled`.
+    /// `None` if there was no reply, or if it was `retry`.
     pub answer: Option<(Time, StepAnswer)>,
 }
 
@@ -46,7 +46,7 @@ impl StepAnswer {
             },
             (Reply::Conflict, _) => Self::Conflict,
             (Reply::Forbidden | Reply::DebitNotOpen, _) => Self::Forbidden,
-            (Reply::Retry(_) | Reply::NotEnabled | Reply::BatchStopped, _) => return None,
+            (Reply::Retry(_) | Reply::BatchStopped, _) => return None,
             _ => Self::Unrelated,
         })
     }

@@ -5,11 +5,10 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use lab::Target;
 use model::Rules;
 use serde::Serialize;
-use serde_json::Value;
 
 use crate::drills::await_status;
 use crate::faults::DETECTION_TIME;
@@ -19,19 +18,14 @@ use crate::run::Run;
 use crate::{Figures, Testbed};
 
 const STOP_MAX_S: f64 = 60.0;
-const SWITCH_MAX_MS: u64 = 50;
-/// The load runs for this share of its span before the stop, before the switch, and after it.
-const PHASES: u32 = 3;
+/// The load runs for this share of its span before the stop, and after it.
+const PHASES: u32 = 2;
 
 #[derive(Debug, Default, Serialize)]
 pub struct UpgradeFigures {
-    /// From the signal that stops the earlier release until every node reports normal service.
+    /// From the signal that stops the earlier release until the ledger has switched its rules, and every node reports normal service.
     pub stop_s: f64,
     pub migrate_s: f64,
-    /// From when `meridian upgrade` connects until a node has confirmed the new rules.
-    pub switch_ms: u64,
-    /// The whole of `meridian upgrade`, with the start of its process.
-    pub upgrade_command_ms: u64,
 }
 
 pub(crate) fn run(mut testbed: Testbed) -> Result<Figures> {
@@ -45,9 +39,6 @@ pub(crate) fn run(mut testbed: Testbed) -> Result<Figures> {
     let mut figures = run.finish()?;
     if upgrade.stop_s >= STOP_MAX_S {
         figures.missed.push(format!("the stop took {STOP_MAX_S} s or more"));
-    }
-    if upgrade.switch_ms >= SWITCH_MAX_MS {
-        figures.missed.push(format!("the switch took {SWITCH_MAX_MS} ms or more"));
     }
     Ok(Figures { upgrade: Some(upgrade), ..figures })
 }
@@ -68,6 +59,7 @@ fn script(run: &mut Run, figures: &mut UpgradeFigures) -> Result<()> {
     // The last status of a stopped node must not pass for that of its successor.
     await_status(run, "this release", |status| {
         status.obstacle_to_rules(Rules::NEWEST.get()).is_none()
+            && status.rules >= Some(Rules::OLDEST_SERVED.get())
     })?;
     run.await_and_mark_normal()?;
     figures.stop_s = seconds(run.now() - stopped_at);
@@ -75,27 +67,15 @@ fn script(run: &mut Run, figures: &mut UpgradeFigures) -> Result<()> {
     // does not allow.
     run.look_up_from_the_beginning();
     await_backlog(run)?;
+    let serving_from = run.now();
     run.wait(phase);
-
-    let switched_at = run.now();
-    run.mark("switched the rules");
-    let output = lab.operator_command(&["upgrade", "--json"]).output()?;
-    figures.upgrade_command_ms = (run.now() - switched_at).as_millis() as u64;
-    let report: Value = serde_json::from_slice(&output.stdout)?;
-    ensure!(report["switched"] == true, "`meridian upgrade` switched nothing: {report}");
-    figures.switch_ms = report["request_ms"].as_u64().context("`meridian upgrade` gave no time")?;
-    run.wait(phase);
-    run.require_pace(switched_at..run.now());
+    run.require_pace(serving_from..run.now());
     Ok(())
 }
 
 impl Display for UpgradeFigures {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let Self { stop_s, migrate_s, switch_ms, upgrade_command_ms } = self;
-        write!(
-            out,
-            "stopped for {stop_s:.1} s, with {migrate_s:.1} s to migrate; switched in {switch_ms} ms, \
-             by a command that took {upgrade_command_ms} ms"
-        )
+        let Self { stop_s, migrate_s } = self;
+        write!(out, "stopped for {stop_s:.1} s, with {migrate_s:.1} s to migrate")
     }
 }

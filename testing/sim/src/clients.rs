@@ -41,7 +41,7 @@ pub struct Clients {
     /// When the link between the sites was cut and healed.
     pub cuts: Vec<(Time, checker::Fault)>,
     /// When an operator first asked for the newest rules, or `Time::MAX`.
-    pub upgrade_asked_at: Time,
+    pub upgraded_at: Time,
     /// When the next new request is made, or `Time::MAX` while the load is stopped.
     pub next_request: Time,
     /// Whether they confirm their blocks by themselves after a loss.
@@ -81,7 +81,7 @@ impl Clients {
             calls: Vec::new(),
             predecessors: Predecessors::default(),
             cuts: Vec::new(),
-            upgrade_asked_at: Time::MAX,
+            upgraded_at: Time::MAX,
             next_request: Time::MAX,
             confirm_blocks: true,
             pending: Vec::new(),

@@ -23,7 +23,7 @@ impl World<'_> {
         let calls = self.clients.calls.iter().flat_map(events);
         let mut checker = Checker::default();
         if self.setup.first_rules < Rules::V5 {
-            checker.had_rules_before_5_until(self.clients.upgrade_asked_at.into());
+            checker.had_rules_before_5_until(self.clients.upgraded_at.into());
         }
         openings.chain(cuts).chain(calls).for_each(|event| checker.record(&event));
         self.readers.history.iter().for_each(|event| checker.record(event));

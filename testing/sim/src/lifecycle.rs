@@ -51,7 +51,7 @@ impl World<'_> {
         self.finish_recoveries();
         self.await_that("the cluster is back to normal", Self::is_normal);
         self.await_that("the usual leaders lead", Self::has_the_usual_leaders);
-        self.upgrade();
+        self.upgrade_until_normal();
         self.settle_doubts_about_the_time();
         self.stop_load();
         // Wait before anything is sent again, because a transfer must finish even if its client has

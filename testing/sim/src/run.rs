@@ -78,12 +78,13 @@ impl Plan {
                         world.clients.workload.add_operator(world.streams.of(Purpose::Accounts));
                     }
                     if seed % 7 == 3 {
-                        world.setup.first_rules = ledger::Rules::V1;
+                        world.run_an_earlier_release(ledger::Rules::V1);
                     }
                     if seed % 13 < 3 {
                         world.add_object_stores();
                     }
                     world.begin();
+                    world.upgrade();
                     if self.payments || seed % 11 < 4 {
                         world.begin_payments();
                     }

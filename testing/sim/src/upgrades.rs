@@ -1,20 +1,10 @@
-//! An operator who switches the ledger to the newest rules, and the check that all partitions follow.
+//! A ledger that an earlier release began, its upgrade, and the check that all partitions switch together.
 
-use ledger::{Attribution, AuditLog, Epoch, Rules, Upgrade};
-use node::Input;
+use ledger::{AuditLog, Epoch, Rules};
 
-use crate::clock::ms;
-use crate::failure::{check, fail};
-use crate::nodes::Nodes;
+use crate::failure::check;
 use crate::trace::say;
 use crate::world::World;
-
-/// A request may be dropped, so it is repeated as `meridian upgrade` would.
-const REQUESTS_MAX: usize = 20;
-
-pub fn to_the_newest() -> Box<Upgrade> {
-    Box::new(Upgrade { rules: Rules::NEWEST, attribution: Some(Attribution::default()) })
-}
 
 impl World<'_> {
     /// The rules that the committed logs have put in force.
@@ -22,21 +12,37 @@ impl World<'_> {
         self.invariants.reference(AuditLog::ADMIN_PARTITION).ledger().rules()
     }
 
-    pub fn ask_for_upgrade(&mut self, nodes: Nodes) {
-        say!(self, Events, "an operator ASKS {nodes} for the newest rules");
-        self.clients.upgrade_asked_at = self.clients.upgrade_asked_at.min(self.now);
-        nodes.iter().for_each(|node| self.give(node, Input::Upgrade(to_the_newest())));
+    /// It must be called before any node starts.
+    pub fn run_an_earlier_release(&mut self, rules: Rules) {
+        (self.setup.first_rules, self.setup.tuning.earlier_rules) = (rules, Some(rules));
     }
 
-    pub fn upgrade(&mut self) {
-        for _ in 0..REQUESTS_MAX {
-            if self.rules() >= Rules::NEWEST {
-                return;
-            }
-            self.ask_for_upgrade(self.running());
-            self.run_until(ms(500), |world| world.rules() == Rules::NEWEST);
+    /// If the nodes run an earlier release, kills them amid their work, and starts this one on the same
+    /// disks. Returns whether it did.
+    pub fn upgrade(&mut self) -> bool {
+        let nodes = self.running();
+        let is_earlier = self.stop_the_earlier_release();
+        if is_earlier {
+            self.start(nodes);
         }
-        fail!(Stuck, "the ledger does not switch to the newest rules");
+        is_earlier
+    }
+
+    pub fn upgrade_until_normal(&mut self) {
+        if self.upgrade() {
+            self.await_that("the new release is normal", Self::is_normal);
+        }
+    }
+
+    /// The first half of an upgrade. Every node that starts from now on runs this release.
+    pub fn stop_the_earlier_release(&mut self) -> bool {
+        let is_earlier = self.setup.tuning.earlier_rules.take().is_some();
+        if is_earlier {
+            say!(self, Events, "an operator INSTALLS this release");
+            self.kill(self.running());
+            self.clients.upgraded_at = self.now;
+        }
+        is_earlier
     }
 
     /// Checks that all partitions had the same rules after each epoch, and that those never went back.

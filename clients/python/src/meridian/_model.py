@@ -113,7 +113,7 @@ class Conflict:
 class Rejected:
     """The transfer is malformed (`invalid`), or the debit account is not the caller's (`forbidden`).
 
-    The cause can pass if the reason is `debit_not_open`, `batch_stopped`, `not_enabled`, `unknown_transfer`
+    The cause can pass if the reason is `debit_not_open`, `batch_stopped`, `unknown_transfer`
     or `not_settled`. An attempt from before a restart would then take effect, so keep the ID, or `return_id`.
 
     This call did not use up the ID. If an earlier attempt by this client could still settle, the outcome is

@@ -96,7 +96,7 @@ async fn a_call_that_is_not_yet_allowed_is_unknown_while_an_attempt_is_unanswere
     ];
     let own = own.map(|call| Call::Member(7.try_into().unwrap(), call.into()));
     for call in [payment, funding, openings].into_iter().chain(own) {
-        for refusal in [Reply::NotEnabled, Reply::NeedsApproval("act".into())] {
+        for refusal in [Reply::UnknownAccount, Reply::NeedsApproval("act".into())] {
             world.book.lock().unwrap().scripted = Some(refusal.clone());
             let operator = client(&world, Caller::Operator);
             assert_eq!(operator.call(call.clone()).await.unwrap(), refusal);

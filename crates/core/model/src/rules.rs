@@ -34,6 +34,10 @@ impl Rules {
     pub const V9: Self = Self(9);
     pub const NEWEST: Self = Self::V9;
 
+    /// Earlier rules only replay: a ledger that has them switches to these by itself, before it logs
+    /// anything else.
+    pub const OLDEST_SERVED: Self = Self::V9;
+
     /// The rules that bring holds, references, deadlines, linked legs and returns, and the calls with
     /// which a member and the house run their day.
     pub const PAYMENTS: Self = Self::V3;

@@ -35,7 +35,7 @@ impl CheckValue {
         Self::mix([self.0, offset.0])
     }
 
-    pub(crate) fn of_commands(commands: &[Command]) -> Self {
+    pub fn of_commands(commands: &[Command]) -> Self {
         let requests = commands.iter().filter_map(Command::payment).map(|request| match request {
             ledger::PaymentRequest::Plain(it) => {
                 Self::of(&[it.transfer]).absent_below(it.absent_below)
@@ -82,37 +82,6 @@ impl CheckValue {
         let step =
             |sum: u64, word: u64| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         Self(words.into_iter().fold(N as u64, step))
-    }
-}
-
-/// On the wire, a batch's check value leaves its transfers' origins out, because earlier releases do. The sender
-/// subtracts those that it encodes, and the receiver adds those that it decodes, so a mismatch from before stays one.
-pub(crate) mod batch_on_the_wire {
-    use ledger::{Command, PartitionId};
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    use super::CheckValue;
-
-    fn of_origins(commands: &[Command]) -> CheckValue {
-        commands.iter().map(CheckValue::of_origin).sum()
-    }
-
-    pub fn serialize<S: Serializer>(
-        partition: &PartitionId,
-        commands: &[Command],
-        check: &CheckValue,
-        serializer: S,
-    ) -> Result<S::Ok, S::Error> {
-        (partition, commands, *check - of_origins(commands)).serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(
-        deserializer: D,
-    ) -> Result<(PartitionId, Vec<Command>, CheckValue), D::Error> {
-        let (partition, commands, check): (_, Vec<_>, CheckValue) =
-            Deserialize::deserialize(deserializer)?;
-        let check = check + of_origins(&commands);
-        Ok((partition, commands, check))
     }
 }
 
@@ -205,9 +174,6 @@ mod tests {
             };
             assert_eq!(check == CheckValue::of_commands(&batch(logged)), logged == 4);
         }
-        let without_origin = CheckValue::of(&[transfer]).absent_below(absent_below);
-        let as_released = postcard::to_stdvec(&(partition, batch(4), without_origin)).unwrap();
-        assert_eq!(encode(4)[1..], as_released);
     }
 
     #[test]

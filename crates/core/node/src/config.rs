@@ -1,6 +1,6 @@
 //! The settings that a node is given when it starts.
 
-use ledger::{PartitionId, Placement, Rules};
+use ledger::{PartitionId, Placement};
 use replication::{NodeId, Topology};
 
 use crate::{Tuning, group};
@@ -12,11 +12,8 @@ pub struct Config {
     pub ledger_id: u128,
     /// Maps accounts and transfer IDs to partitions. The witness does not use its hash key.
     pub placement: Placement,
-    /// The rules that this node gives a new ledger, if it logs that ledger's first entry.
-    pub first_rules: Rules,
-    /// Whether that entry turns the two-person rule on. It is `None` if the ledger may have begun before
-    /// [`Rules::OVERSIGHT`].
-    pub begins_with_two_person: Option<bool>,
+    /// Whether a new ledger has the two-person rule, if this node logs its first entry.
+    pub begins_with_two_person: bool,
     pub tuning: Tuning,
 }
 

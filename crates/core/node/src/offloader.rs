@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{ArchiveOffset, Command, PartitionId, Rules, Watermark};
+use ledger::{ArchiveOffset, Command, PartitionId, Watermark};
 use replication::{Location, NodeId, Topology};
 use service::{HistoryStatus, ObjectsStatus, Status};
 
@@ -231,9 +231,6 @@ fn peer_for_upload(
     replicator: &ReplicatorProxy,
     me: NodeId,
 ) -> Result<NodeId, &'static str> {
-    if replica.ledger().rules() < Rules::OBJECT_STORAGE {
-        return Err("the ledger's rules are too old; run `meridian upgrade`");
-    }
     let peers: Vec<_> = replicator.caught_up_elsewhere(group(replica.id), me).collect();
     // They take turns, or one with a damaged segment or an old checkpoint could hold every upload up.
     let turn = (replicator.made_at().as_micros() as usize).checked_rem(peers.len());

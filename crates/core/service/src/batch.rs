@@ -17,7 +17,7 @@ pub struct Batch<T = Transfer> {
 /// One or more transfers with distinct IDs, that take effect in their order. They are logged together,
 /// so they take one round however many they are.
 ///
-/// Plain transfers may debit several accounts, which pays only from rules 3. The reply to such a chain may
+/// Plain transfers may debit several accounts. The reply to such a chain may
 /// cover only its start: it ends before the first further account that is not known to be the caller's.
 /// The rest has then not been logged.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize)]

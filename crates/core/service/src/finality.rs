@@ -56,7 +56,6 @@ impl Reply {
             Self::DebitNotOpen
             | Self::BatchStopped
             | Self::NeedsApproval(_)
-            | Self::NotEnabled
             | Self::LedgerRequired
             | Self::UnknownAccount
             | Self::UnknownTransfer

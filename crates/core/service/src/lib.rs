@@ -24,10 +24,9 @@ mod versions;
 use std::time::Duration;
 
 use model::{
-    AccountId, AccountReport, AdminAction, AdminOp, Attribution, AuditEntry, Confirmation,
-    CutoffNumber, CutoffReport, Decision, MemberId, Note, Opening, OpeningBatch, OpeningResult,
-    Outcome, PausedSide, PaymentStep, ProposalAnswer, Refusal, Rules, TimeSpan, Timestamp,
-    Transfer, TransferId,
+    AccountId, AccountReport, AdminOp, Attribution, AuditEntry, Confirmation, CutoffNumber,
+    CutoffReport, Decision, MemberId, Note, Opening, OpeningBatch, OpeningResult, Outcome,
+    PausedSide, PaymentStep, ProposalAnswer, Refusal, Timestamp, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -191,25 +190,6 @@ impl Call {
         }
     }
 
-    /// The earliest rules under which the call can be made. Until then it gets [`Reply::NotEnabled`].
-    pub fn first_rules(&self) -> Rules {
-        match self {
-            Self::Payment(_)
-            | Self::PaymentBatch(_)
-            | Self::PaymentChain(_)
-            | Self::Member(..)
-            | Self::Cutoffs { .. } => Rules::PAYMENTS,
-            Self::Statement(query) if query.span != TimeSpan::default() => Rules::PAYMENTS,
-            Self::AdminOp(op) => match op.action {
-                AdminAction::Change(change) => change.first_rules(),
-                AdminAction::CutOff => Rules::V1,
-            },
-            Self::Proposal(_) | Self::Note(_) => Rules::OVERSIGHT,
-            Self::Signed(signed) => signed.1.first_rules(),
-            _ => Rules::V1,
-        }
-    }
-
     /// Records which operator makes the call, and when. The API takes the name from the certificate,
     /// so a client cannot choose it.
     pub fn sign(mut self, by: Attribution) -> Self {
@@ -319,8 +299,6 @@ pub enum Reply {
     NeedsApproval(Box<str>),
     /// The operator's certificate lacks this role. A client sees it as [`Self::Forbidden`].
     LacksRole(Role),
-    /// The ledger's rules do not have this call yet. It used nothing up.
-    NotEnabled,
     /// The call may lift a restriction, and its request named no ledger. It used nothing up.
     LedgerRequired,
     /// The caller does not own the account, or the call is for operators only. A forbidden transfer

@@ -28,7 +28,7 @@ impl PaymentCall {
 }
 
 impl From<PaymentCall> for Call {
-    /// A plain transfer becomes [`Call::Transfer`], which works under all rules.
+    /// A plain transfer becomes [`Call::Transfer`].
     fn from(call: PaymentCall) -> Self {
         let plain = if let PaymentCall::Begin(step) = call { step.as_transfer() } else { None };
         plain.map_or_else(|| Self::Payment(call.into()), Self::Transfer)

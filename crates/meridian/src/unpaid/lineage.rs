@@ -9,7 +9,6 @@ use std::path::Path;
 
 use client::{CallError, Client};
 use config::Cluster;
-use ledger::Rules;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -47,8 +46,7 @@ impl Lineage {
         let status = client.status().await?;
         let lineage =
             Self { lost: status.lost_ledger, ancestors: status.recoveries.into_keys().collect() };
-        // Under earlier rules, the node may be of a release that does not report every loss.
-        if let Some(file) = file.filter(|_| status.rules >= Some(Rules::V8.get())) {
+        if let Some(file) = file {
             // If the file is missing or torn, the next command only asks again.
             let _ = create_directory_of(file)
                 .and_then(|()| fs::write(file, serde_json::to_vec(&lineage)?));

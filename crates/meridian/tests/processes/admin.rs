@@ -200,22 +200,6 @@ fn an_operators_transfers_and_backups_are_logged_with_the_operators_name() {
 }
 
 #[test]
-fn a_new_member_gets_a_second_account_under_rules_that_keep_no_list_of_them() {
-    let dir = crate::frozen::thaw("d1827beb/young.tar.xz");
-    dir.succeed("lab up --dir .");
-    dir.succeed("cutoff take --cluster lab.json --timeout 60");
-    for (account, new_members) in [("987654", true), ("987655", false)] {
-        let opening = json!({
-            "account": account, "member": 888, "opening_balance": "0", "overdraft_limit": "0",
-        });
-        let body = json!({ "accounts": [opening], "new_members": new_members });
-        let answer = https(&dir.cluster(), Caller::Operator, "a1", "POST /v1/accounts", &body);
-        let (status, answer) = answer.unwrap();
-        assert_eq!(status, 200, "{answer}");
-    }
-}
-
-#[test]
 fn an_opening_over_http_for_a_member_that_nobody_knows_is_refused() {
     let dir = two_banks();
     dir.succeed(&format!("{CUTOFF} --cluster lab.json --timeout 60"));

@@ -74,15 +74,19 @@ fn expect_the_frozen_answers(dir: &TestDir, node: &str, own_acts: &[&str]) {
     dir.succeed("verify --cluster lab.json");
 }
 
-/// From rules 4, the audit log goes on to record what these tests do to the ledger.
+/// The audit log goes on with the switch to this release's rules, and then with what these tests do to the ledger.
 fn leave_out_the_tests_own_acts(now: &mut Value, then: &Value, own_acts: &[&str]) {
     let frozen = then["entries"].as_array().unwrap();
     let added = now["entries"].as_array_mut().unwrap().split_off(frozen.len());
-    let has_rules_4 = frozen.last().is_some_and(|entry| entry["recorded_at"].is_string());
-    for (place, entry) in added.iter().enumerate() {
+    let had_rules_4 = frozen.last().is_some_and(|entry| entry["recorded_at"].is_string());
+    assert_eq!([&added[0]["action"], &added[0]["operator"]], ["upgrade", "meridian"], "{added:?}");
+    for (place, entry) in added.iter().enumerate().skip(1) {
         let is_repeat = added[..place].iter().any(|earlier| earlier["what"] == entry["what"]);
         let is_own = own_acts.contains(&entry["action"].as_str().unwrap());
-        assert!(has_rules_4 && is_own && !is_repeat, "{added:?}");
+        // Earlier rules could not record a change of the policy, which a restore brings along.
+        let is_late =
+            !had_rules_4 && entry["action"] == "set_rate_limit" && own_acts.contains(&"restore");
+        assert!((is_own || is_late) && !is_repeat, "{added:?}");
     }
     if let Some(last) = added.last() {
         assert_eq!(now["next"], last["number"]);

@@ -366,7 +366,7 @@ fn an_ordered_payroll_with_references_keeps_its_order_and_its_declines_are_liste
 }
 
 #[test]
-fn nothing_is_used_up_before_the_switch_and_an_earlier_releases_transfer_is_returned_after_it() {
+fn a_migrated_ledger_takes_every_call_at_once_and_returns_an_earlier_releases_transfer() {
     let dir = thaw("d1827beb/young.tar.xz");
     dir.succeed("lab up --dir .");
     let operator = |request: &str, body| dir.ask(Caller::Operator, request, body).1;
@@ -396,10 +396,6 @@ fn nothing_is_used_up_before_the_switch_and_an_earlier_releases_transfer_is_retu
         ("GET /v1/accounts/1/statement?from=2001-01-01T00:00:00Z".into(), Value::Null),
         ("GET /v1/cutoffs".into(), Value::Null),
     ];
-    for (request, body) in &requests {
-        assert_eq!(operator(request, body.clone())["reason"], "not_enabled", "{request}");
-    }
-    dir.succeed("upgrade --cluster lab.json");
     for (request, body) in &requests {
         let text = if body.is_null() { String::new() } else { body.to_string() };
         let (mut may_have_run, mut answer) = (false, Value::Null);

@@ -844,21 +844,6 @@ fn machines_that_an_operator_adds_and_never_starts_do_not_hold_up_its_revocation
 }
 
 #[test]
-fn a_revocation_counts_every_machine_while_an_earlier_release_may_run() {
-    let house = House(crate::upgrade::ledger_with_the_first_rules());
-    let mut address = unused_addresses();
-    house.yes("certs issue --operator alice");
-    for name in ["x1", "x2"] {
-        let add = json!({ "action": "add", "name": name, "site": "b", "api": address(), "peer": address() });
-        until(|| house.https("operator", "a1", "POST /v1/machines", add.clone()).0 == 200);
-    }
-    house.until_a1_sees("x2", false);
-    house.lab(&["kill witness"]);
-    let report = house.no("certs revoke --operator alice --timeout 0");
-    assert!(report["waiting_for"].as_array().unwrap().contains(&json!("witness")), "{report}");
-}
-
-#[test]
 fn one_operator_cannot_revoke_needed_replacements_that_have_been_down_since_a_recovery() {
     let house = House::under_the_rule();
     house.lab(&["replace witness", "up"]);

@@ -482,20 +482,6 @@ fn a_lost_decline_is_not_paid_with_the_cluster_files_of_an_earlier_release() {
     is_refused_from("recovered");
 }
 
-/// Nodes under rules 7 may be of a release that has forgotten a loss, which an upgrade brings back.
-#[test]
-fn the_commands_notice_a_loss_that_the_nodes_report_only_after_their_upgrade() {
-    let dir = thaw("4702c5b8/young.tar.xz");
-    dir.succeed("lab up --dir .");
-    fs::copy(dir.path().join("lab.json"), dir.path().join("desk.json")).unwrap();
-    let pay = "transfer --debit 1 --credit 2 --amount 7 --cluster desk.json --timeout 60 --id";
-    dir.succeed(&format!("{pay} {}", uuid::Uuid::new_v4()));
-    dir.succeed("lab down --dir .");
-    config::Cluster { lost_ledger: Some(uuid::Uuid::nil()), ..dir.cluster() }.save().unwrap();
-    dir.succeed("lab up --dir .");
-    dir.refuse(&format!("{pay} {}", uuid::Uuid::new_v4()), &dir.reconciled());
-}
-
 /// The frozen ledger's ID is over a day old, like one from a restoring host whose clock was behind.
 #[test]
 fn an_id_that_is_stamped_long_after_the_ledgers_needs_the_word_too() {

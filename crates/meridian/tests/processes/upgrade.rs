@@ -1,4 +1,4 @@
-//! `meridian upgrade` and its gates, on a ledger that has the first rules, and `meridian --version`.
+//! The switch that a ledger with earlier rules makes by itself, `meridian upgrade`, and `meridian --version`.
 
 use ledger::Rules;
 use serde_json::{Value, json};
@@ -10,8 +10,11 @@ use crate::maintenance::{greet_as_release, status_at};
 
 const NEWEST: u8 = Rules::NEWEST.get();
 
-pub fn ledger_with_the_first_rules() -> TestDir {
-    let dir = thaw("d1827beb/young.tar.xz");
+/// A funding and a transfer both have this ID in that ledger.
+pub const SHARED_ID: &str = "0c0ffee0-0000-4000-8000-000000000001";
+
+fn ledger_that_had_the_first_rules() -> TestDir {
+    let dir = thaw("aa855f65/unswitched.tar.xz");
     dir.succeed("lab up --dir .");
     dir
 }
@@ -26,89 +29,70 @@ fn switches(dir: &TestDir) -> bool {
     dir.succeed("upgrade --cluster lab.json")["switched"] == true
 }
 
+fn audited_switches(dir: &TestDir) -> Vec<Value> {
+    let audit = dir.succeed("audit --cluster lab.json");
+    let upgrades =
+        audit["entries"].as_array().unwrap().iter().filter(|entry| entry["action"] == "upgrade");
+    upgrades.map(|entry| json!([entry["operator"], entry["rules"]])).collect()
+}
+
 #[test]
-fn the_switch_waits_for_every_machine_is_audited_once_and_outlives_an_empty_disk() {
-    let dir = ledger_with_the_first_rules();
+fn a_migrated_ledger_switches_by_itself_once_and_the_switch_outlives_an_empty_disk() {
+    let dir = ledger_that_had_the_first_rules();
+    assert_eq!(rules_at(&dir, "a1"), NEWEST);
     let ask = |caller, rules: u8| {
         let body = json!({ "rules": rules });
         https(&dir.cluster(), caller, "a1", "POST /v1/upgrade", &body).unwrap().0
     };
     assert_eq!([ask(member(1), NEWEST), ask(Caller::Operator, NEWEST + 1)], [403, 409]);
-    assert_eq!([2, 3].map(|rules| ask(Caller::Operator, rules)), [409; 2]);
-    dir.succeed("lab stop witness --dir .");
-    until(|| status_at(&dir, "a1")["nodes"][6]["up"] == false);
-    let (status, report) = dir.spawn("upgrade --cluster lab.json").finish();
-    assert!(status == Some(1) && report.to_string().contains("witness is down"), "{report}");
-    assert_eq!(rules_at(&dir, "a1"), 1);
-
-    dir.succeed("lab up --dir .");
-    assert_eq!([switches(&dir), switches(&dir)], [true, false]);
-    let audit = dir.succeed("audit --cluster lab.json");
-    let entries = audit["entries"].as_array().unwrap().iter();
-    let upgrades = entries.filter(|it| it["action"] == "upgrade");
-    let upgrades: Vec<_> = upgrades.map(|it| json!([it["operator"], it["rules"]])).collect();
-    assert_eq!(upgrades, [json!(["operator", NEWEST])]);
+    assert!(!switches(&dir));
 
     dir.succeed("lab wipe b2 --dir .");
     dir.succeed("lab up --dir .");
     assert_eq!(rules_at(&dir, "b2"), NEWEST);
     assert_eq!(dir.succeed("status --cluster lab.json")["rules"], NEWEST);
+    assert_eq!(audited_switches(&dir), [json!(["meridian", NEWEST])]);
     dir.succeed("verify --cluster lab.json");
 }
 
 #[test]
-fn a_peer_that_knows_only_the_first_rules_is_refused_after_the_switch() {
-    let dir = ledger_with_the_first_rules();
-    let is_let_in = || {
-        dir.succeed("lab stop a1 --dir .");
-        greet_as_release(&dir, "older", |ours| [ours; 3], Rules::V1)
-    };
-    assert!(is_let_in());
-    dir.succeed("lab up --dir .");
-    assert!(switches(&dir));
+fn a_peer_that_knows_only_the_first_rules_is_refused() {
+    let dir = ledger_that_had_the_first_rules();
     assert_eq!(rules_at(&dir, "b3"), NEWEST);
-    assert!(!is_let_in());
+    dir.succeed("lab stop a1 --dir .");
+    assert!(!greet_as_release(&dir, "older", |ours| [ours; 3], Rules::V1));
     let expected = "a1 to run a release that fits: its release older knows rules up to 1";
     until(|| status_at(&dir, "b3")["waiting_for"].to_string().contains(expected));
 }
 
 #[test]
-fn a_restore_has_the_rules_of_its_backup() {
-    let dir = ledger_with_the_first_rules();
-    let back_up = || dir.succeed("backup take --to backups --cluster lab.json");
-    back_up();
-    assert!(switches(&dir));
-    back_up();
-    for (backup, rules) in [(2, NEWEST), (1, 1)] {
-        dir.succeed(&format!("lab restore --from backups --backup {backup} --dir ."));
-        assert_eq!(rules_at(&dir, "b1"), rules);
-    }
-    assert!(switches(&dir));
+fn a_ledger_that_is_restored_from_the_first_rules_switches_by_itself() {
+    let dir = thaw("d1827beb/backups.tar.xz");
+    dir.succeed("lab restore --from backups --dir .");
+    assert_eq!(rules_at(&dir, "b1"), NEWEST);
+    assert_eq!(audited_switches(&dir), [json!(["meridian", NEWEST])]);
 }
 
 #[test]
-fn a_funding_and_a_transfer_that_shared_an_id_under_the_first_rules_are_both_replayed() {
-    let dir = ledger_with_the_first_rules();
-    let send_both = |id: u128| {
-        let id = uuid::Uuid::from_u128(id);
+fn a_funding_and_a_transfer_that_shared_an_id_are_both_replayed_and_no_others_can_share_one() {
+    let dir = ledger_that_had_the_first_rules();
+    let send_both = |id: &str| {
         let funding = json!({ "id": id, "action": "fund", "account": "1", "amount": "5" });
-        let transfer = json!({ "id": id, "debit": "1", "credit": "2", "amount": "5" });
+        let transfer = json!({ "id": id, "debit": "1", "credit": "2", "amount": "1" });
         [("POST /v1/changes", funding), ("POST /v1/transfers", transfer)].map(|(request, body)| {
             let answer = https(&dir.cluster(), Caller::Operator, "a1", request, &body).unwrap().1;
             answer["outcome"].clone()
         })
     };
-    assert_eq!(send_both(1), ["done", "settled"]);
-    assert!(switches(&dir));
-    assert_eq!(rules_at(&dir, "a1"), NEWEST);
-    assert_eq!([send_both(1), send_both(2)], [["done", "settled"], ["done", "conflict"]]);
+    assert_eq!(send_both(SHARED_ID), ["done", "settled"]);
+    assert_eq!(send_both(&uuid::Uuid::from_u128(2).to_string()), ["done", "conflict"]);
 }
 
 #[test]
 fn a_new_ledger_has_the_newest_rules() {
     let dir = TestDir::with_lab();
     assert_eq!(rules_at(&dir, "a1"), NEWEST);
-    assert!(!switches(&dir));
+    assert!(!switches(&dir) && audited_switches(&dir).is_empty());
 }
 
 #[test]

@@ -240,14 +240,8 @@ fn a_flipped_byte_in_a_checkpoint_and_a_replica_that_has_diverged_are_named() {
 
 #[test]
 fn a_funding_that_has_a_transfers_id_is_named() {
-    let dir = thaw("d1827beb/young.tar.xz");
+    let dir = thaw("aa855f65/unswitched.tar.xz");
     dir.succeed("lab up --dir .");
-    let run = |words: &str| dir.succeed(&format!("{words} --cluster lab.json"));
-    let [shared, own] = [1, 2].map(|it| format!("0c0ffee0-0000-4000-8000-{it:012}"));
-    for id in [&shared, &own] {
-        run(&format!("accounts fund 1 --amount 5 --id {id} --timeout 60"));
-    }
-    run(&format!("transfer --debit 1 --credit 2 --amount 1 --id {shared} --timeout 60"));
-    run("upgrade");
-    assert_eq!(run("verify")["fundings_with_a_transfers_id"], json!([shared]));
+    let report = dir.succeed("verify --cluster lab.json");
+    assert_eq!(report["fundings_with_a_transfers_id"], json!([crate::upgrade::SHARED_ID]));
 }

@@ -24,7 +24,7 @@ pub(crate) struct Cutoff {
     /// The other side of all opening balances and fundings. Null for a member.
     issuer: Option<Sum>,
     positions: Vec<CutoffPosition>,
-    /// Present if the positions have totals, as they do from rules 3. True if the period began
+    /// Present unless the cut-off is from before rules 3, and has no totals. True if the period began
     /// under earlier rules, whose postings are not counted.
     #[serde(skip_serializing_if = "Option::is_none")]
     totals_partial: Option<bool>,

@@ -20,7 +20,7 @@ pub(crate) struct AuditPage {
 }
 
 /// A call that opens accounts leaves one entry for each partition, with `count`, `lowest` and
-/// `highest`. From rules 4 it also has the sums of their balances and limits, in all and for each
+/// `highest`. Unless it is from before rules 4, it also has the sums of their balances and limits, in all and for each
 /// member.
 #[derive(Default, JsonSchema, Serialize)]
 #[schemars(rename = "AuditEntry")]
@@ -30,7 +30,7 @@ struct Entry {
     operator: String,
     /// When the operation was requested, by the clock of the node that received the request.
     asked_at: Time,
-    /// The settlement time at which the entry was written. From rules 4.
+    /// The settlement time at which the entry was written. One from before rules 4 has none.
     #[serde(skip_serializing_if = "Option::is_none")]
     recorded_at: Option<Time>,
     #[schemars(extend("enum" = [

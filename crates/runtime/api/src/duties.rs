@@ -6,7 +6,7 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use ledger::{AuditAction, AuditEntry, Rules};
+use ledger::{AuditAction, AuditEntry};
 use serde::Serialize;
 use service::{Call, Reply};
 use tokio::sync::Semaphore;
@@ -53,10 +53,9 @@ pub(crate) struct Duties {
     #[serde(skip)]
     unfinished: u64,
     cutoff_ms: u64,
-    /// These three are `None` before [`Rules::OVERSIGHT`], when the log does not record them.
-    backup_ms: Option<u64>,
-    verify_ms: Option<u64>,
-    backup_check_ms: Option<u64>,
+    backup_ms: u64,
+    verify_ms: u64,
+    backup_check_ms: u64,
     /// What the latest of each of the last two found. A verification that left out the old records does not
     /// overrule one that read them.
     verify_failed: bool,
@@ -81,13 +80,12 @@ impl Duties {
 
     fn times(self) -> impl Iterator<Item = (&'static str, u64)> {
         [
-            ("cutoff", Some(self.cutoff_ms)),
+            ("cutoff", self.cutoff_ms),
             (BACKUP, self.backup_ms),
             (VERIFY, self.verify_ms),
             (BACKUP_CHECK, self.backup_check_ms),
         ]
         .into_iter()
-        .filter_map(|(duty, at_ms)| Some((duty, at_ms?)))
     }
 
     pub fn failures(self) -> [(&'static str, bool); 2] {
@@ -103,14 +101,14 @@ impl Duties {
             _ => return,
         };
         if kind == FINISH_BACKUP {
-            self.backup_ms = self.backup_ms.max(Some(at_ms));
+            self.backup_ms = self.backup_ms.max(at_ms);
         }
         for (Verdicts { sound, unsound }, latest, has_failed) in [
             (OF_VERIFY, &mut self.verify_ms, &mut self.latest_verify_failed),
             (OF_BACKUP, &mut self.backup_check_ms, &mut self.backup_check_failed),
         ] {
-            if [sound, unsound].contains(&kind) && Some(at_ms) >= *latest {
-                (*latest, *has_failed) = (Some(at_ms), kind == unsound);
+            if [sound, unsound].contains(&kind) && at_ms >= *latest {
+                (*latest, *has_failed) = (at_ms, kind == unsound);
             }
         }
         if [OF_VERIFY.sound, OF_VERIFY.unsound].contains(&kind)
@@ -141,7 +139,7 @@ impl Duties {
             };
             if oldest_ms < now_ms.saturating_sub(HORIZON_MS)
                 || self.times().all(|(_, at_ms)| at_ms >= oldest_ms)
-                    && (self.verify_ms.is_none() || self.whole_verify.0 >= oldest_ms)
+                    && self.whole_verify.0 >= oldest_ms
             {
                 break;
             }
@@ -218,14 +216,7 @@ impl DutyReader {
         let latest = *self.known.lock().unwrap_or_else(PoisonError::into_inner);
         if let Ok(turn) = turn {
             let (session, known) = (session.clone(), self.known.clone());
-            let mut duties = latest.unwrap_or_default();
-            // A node that has just started may not know the rules yet. Once it does, it reads anew.
-            if session.rules() >= Rules::OVERSIGHT
-                && duties.backup_ms.and(duties.verify_ms).and(duties.backup_check_ms).is_none()
-            {
-                let [backup_ms, verify_ms, backup_check_ms] = [Some(0); 3];
-                duties = Duties { backup_ms, verify_ms, backup_check_ms, ..Duties::default() };
-            }
+            let duties = latest.unwrap_or_default();
             tokio::spawn(async move {
                 let now_ms = telemetry::unix_time().as_millis() as u64;
                 if let Some(duties) = duties.updated(&session, now_ms).await {
@@ -288,7 +279,7 @@ mod tests {
 
     fn duties(entries: u64, [backup, cutoff, verify]: [u64; 3]) -> Duties {
         let [backup_ms, verify_ms, backup_check_ms] =
-            [backup, verify, check_after(verify)].map(|it| Some(it * MINUTE_MS));
+            [backup, verify, check_after(verify)].map(|it| it * MINUTE_MS);
         Duties {
             entries,
             cutoff_ms: cutoff * MINUTE_MS,
@@ -351,7 +342,7 @@ mod tests {
                 approval: None,
             });
         }
-        assert_eq!((duties.verify_ms, duties.verify_failed), (Some(20), true));
+        assert_eq!((duties.verify_ms, duties.verify_failed), (20, true));
     }
 
     #[test]
@@ -377,7 +368,7 @@ mod tests {
             entries.iter().for_each(|it| forwards.take(it));
             entries.iter().rev().for_each(|it| backwards.take(it));
             assert_eq!((forwards.verify_failed, backwards), (has_failed, forwards), "{verdicts:?}");
-            assert_eq!(forwards.verify_ms, Some(verdicts.len() as u64));
+            assert_eq!(forwards.verify_ms, verdicts.len() as u64);
         }
     }
 

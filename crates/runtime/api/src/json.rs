@@ -127,7 +127,7 @@ impl From<TransferId> for Uuid {
 }
 
 /// The idempotency key, which the operator chooses and the ledger remembers permanently. Changes
-/// and cut-offs share one set of IDs, which is separate from the transfers' IDs. From rules 2, a
+/// and cut-offs share one set of IDs, which is separate from the transfers' IDs. A
 /// funding also uses its ID up as a transfer's, because members see it in their feeds.
 #[derive(Clone, Debug, JsonSchema, Serialize)]
 #[schemars(extend("format" = "uuid"))]

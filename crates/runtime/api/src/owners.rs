@@ -30,8 +30,6 @@ pub(crate) async fn call_if_known(session: &Session, call: Call) -> Result<Reply
                     MemberReply::Accounts(list) if !list.accounts.is_empty() => {}
                     _ => return Err(unknown(member)),
                 },
-                // The earlier rules keep no list of a member's accounts.
-                Reply::NotEnabled => {}
                 refusal => return Ok(refusal),
             }
         }

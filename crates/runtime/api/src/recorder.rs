@@ -1,7 +1,7 @@
 //! Brings the notes that wait in this node's policy file into the audit log.
 //!
 //! Invariant: a note is forgotten only once the audit log has it, or if it never can: at the witness, whose
-//! notes every data node has too, and before the ledger has [`Rules::OVERSIGHT`](ledger::Rules::OVERSIGHT).
+//! notes every data node has too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,7 +66,7 @@ async fn record(session: &Session, notes: &[Note]) -> usize {
     let instants = notes.chunk_by(|one, next| one.attribution == next.attribution);
     for together in instants.flat_map(|instant| instant.chunks(IN_FLIGHT)) {
         let calls = together.iter().map(|note| session.call(Call::Note(note.clone().into())));
-        if !join_all(calls).await.iter().all(|it| matches!(it, Reply::Noted | Reply::NotEnabled)) {
+        if !join_all(calls).await.iter().all(|it| *it == Reply::Noted) {
             break;
         }
         recorded += together.len();

@@ -93,7 +93,6 @@ export function showDuties({ duties, now_ms, status }) {
   if (!duties) return show("duties", unread(status.seen_by));
   const failed = (hasFailed) => hasFailed && [badge("not sound", "bad"), " "];
   const last = (atMs, hours) => {
-    if (atMs == null) return "not recorded before rules 4";
     if (atMs === 0) return badge("none in the last month", "warn");
     return [now_ms - atMs > hours * HOUR_MS && [badge("overdue", "warn"), " "], moment(atMs)];
   };

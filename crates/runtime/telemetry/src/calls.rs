@@ -65,7 +65,7 @@ impl Answer {
                 },
                 _ => Self::Invalid,
             },
-            Reply::NotEnabled | Reply::LedgerRequired => Self::Invalid,
+            Reply::LedgerRequired => Self::Invalid,
             Reply::Conflict => Self::Conflict,
             Reply::Retry(_) => Self::Retry,
             _ => Self::Forbidden,

@@ -101,12 +101,6 @@ impl Problem {
         Self::new(Class::NotFound, "unknown_cutoff", "no such cut-off has been taken")
     }
 
-    pub fn not_enabled() -> Self {
-        let message = "this ledger's rules do not have that yet; nothing was done, and an operator \
-            can switch them with `meridian upgrade`";
-        Self::invalid("not_enabled", message)
-    }
-
     pub fn ledger_required() -> Self {
         let message = "nothing was done: this request may lift a restriction, so it needs the header \
             Meridian-Ledger. Give the ID of the ledger in which you decided on it, also when you repeat it";
@@ -139,7 +133,6 @@ pub fn refusal(reply: Reply) -> Problem {
         Reply::BadCursor(why) => why.into(),
         Reply::UnknownCutoff => Problem::unknown_cutoff(),
         Reply::MachinesRefused(why) => Problem::machines_refused(why),
-        Reply::NotEnabled => Problem::not_enabled(),
         Reply::LedgerRequired => Problem::ledger_required(),
         Reply::Payment(reply) if let PaymentReply::Invalid(why) = *reply => why.into(),
         // A reply that belongs to another kind of call.

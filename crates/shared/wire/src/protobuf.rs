@@ -270,7 +270,6 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
         }),
         Reply::Payment(reply) => payments::encode_reply(*reply),
         Reply::Member(reply) => members::encode_reply(*reply),
-        Reply::NotEnabled => reply::Kind::Invalid(Problem::not_enabled().into()),
         Reply::LedgerRequired => reply::Kind::Invalid(Problem::ledger_required().into()),
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
         Reply::DebitNotOpen => reply::Kind::Forbidden(Problem::debit_not_open().into()),
@@ -370,7 +369,6 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
             MemberReply::Changed { replayed, block_revision }.into()
         }
         reply::Kind::OwnRefused(it) => MemberReply::Refused(own_refusal(&it.reason)?).into(),
-        reply::Kind::Invalid(it) if it.reason == Problem::not_enabled().reason => Reply::NotEnabled,
         reply::Kind::Invalid(it) => PaymentReply::Invalid(bad_step(&it.reason)?).into(),
     })
 }

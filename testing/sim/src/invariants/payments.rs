@@ -6,7 +6,7 @@
 use ledger::StepAction::{Expire, Hold, Pay, Post, Return, Void};
 use ledger::StepOutcome::{Declined, Expired, Held, Settled};
 use ledger::{
-    AccountId, BadStep, Epoch, FollowUp, LivePosition, MemberId, Partition, PaymentStep, Rules,
+    AccountId, BadStep, Epoch, FollowUp, LivePosition, MemberId, Partition, PaymentStep,
     StepDecision, StepKey, Timestamp, TransferId,
 };
 use node::Time;
@@ -128,13 +128,6 @@ impl World<'_> {
     pub fn check_payment_reply(&mut self, caller: Caller, call: &Call, sent: Time, reply: &Reply) {
         let id = match (call, reply) {
             (_, Reply::Retry(_)) => return,
-            (_, Reply::NotEnabled) => {
-                // A switch during the call does not count, unless a step had shown it before.
-                let is_right = self.setup.first_rules < Rules::PAYMENTS
-                    && (self.rules() < Rules::PAYMENTS
-                        || self.answered_steps(sent).next().is_none());
-                return check!(is_right, "{call:?} is refused under rules {}", self.rules());
-            }
             (&Call::Member(member, _), _) if !caller.acts_for(member) => {
                 return check!(*reply == Reply::Forbidden, "{call:?} gets {reply:?}");
             }

@@ -1,7 +1,6 @@
 //! Scripts in which old records move to object storage. The end of each run checks that the stores have
 //! every record which has left a disk.
 
-use ledger::ArchiveOffset;
 use node::disk::Done;
 use node::offloading::Outcome;
 use service::{Call, Reply};
@@ -17,7 +16,7 @@ use crate::world::World;
 scripts![
     stores_that_are_down_delay_only_the_retries_of_old_transfers: ObjectStores,
     nothing_is_uploaded_while_a_site_serves_alone: ObjectStores,
-    nothing_is_uploaded_under_earlier_rules: ObjectStores & FirstRules,
+    records_of_an_earlier_release_are_uploaded: ObjectStores & FirstRules,
     power_losses_at_each_step_of_offloading_and_a_recovery_lose_no_record: ObjectStores,
 ];
 
@@ -62,16 +61,7 @@ fn nothing_is_uploaded_while_a_site_serves_alone(world: &mut World) {
     await_offloading_on(world, DATA);
 }
 
-fn nothing_is_uploaded_under_earlier_rules(world: &mut World) {
-    let is_due = |node: &node::Node| {
-        let histories = node.status().nodes.into_iter().filter_map(|it| it.history);
-        histories.flat_map(|it| it.waiting_for).any(|it| it.contains("meridian upgrade"))
-    };
-    world.await_that("the status asks for the upgrade", |world| {
-        world.node(B2.id()).is_some_and(is_due)
-    });
-    check!(world.object_stores.count() == 0, "records were uploaded");
-    check!(world.local_from(A1.id(), P0) == ArchiveOffset(0), "records were deleted");
+fn records_of_an_earlier_release_are_uploaded(world: &mut World) {
     world.upgrade();
     await_offloading_on(world, DATA);
 }

@@ -5,13 +5,13 @@ use ledger::DeclineReason::{AccountBlocked, AccountClosed, InsufficientFunds, Ov
 use ledger::StepOutcome::{self, Declined, Expired, Held, Settled, Voided};
 use ledger::{
     AdminAction, AdminOp, BadStep, Change, Command, Deadline, FollowUp, Payment, PaymentStep,
-    Refusal, ReturnId, Rules, Transfer, TransferId, Upgrade,
+    Refusal, ReturnId, Transfer, TransferId,
 };
-use node::{CallId, Input, Message};
+use node::{CallId, Message};
 use service::{Call, Caller, Cursor, FeedQuery, PaymentCall, PaymentHistory, PaymentReply, Reply};
 
 use super::full_disks::report_space;
-use super::helpers::{P0, append};
+use super::helpers::append;
 use super::scripts;
 use crate::clock::{WallClock, ms};
 use crate::failure::check;
@@ -22,44 +22,37 @@ use crate::workload::amount;
 use crate::world::World;
 
 scripts![
-    payment_is_refused_until_the_switch: FirstRules,
-    post_and_void_race_through_two_gateways: FirstRules,
-    post_races_its_expiry: FirstRules,
-    post_is_delayed_until_its_hold_has_expired: FirstRules,
-    post_comes_before_its_hold: FirstRules,
-    post_meets_a_replica_that_lacks_its_hold: FirstRules,
-    post_that_overtakes_its_hold_does_not_wait_for_its_barrier: FirstRules,
-    live_feed_shows_what_is_stable_and_does_not_wait_for_the_rest: FirstRules,
-    returns_race_for_one_number: FirstRules,
-    accounts_change_under_their_holds: FirstRules,
-    posts_compete_for_the_room_in_an_account: FirstRules,
-    hold_is_posted_or_voided_although_the_disks_are_full: FirstRules,
-    many_holds_expire_at_once_in_an_idle_cluster: FirstRules,
-    one_sites_wrong_clocks_change_no_steps_outcome: FirstRules,
-    steps_that_depend_on_the_time_wait_while_every_clock_has_jumped: FirstRules,
-    site_that_starts_alone_with_fast_clocks_expires_no_hold: FirstRules,
+    post_and_void_race_through_two_gateways,
+    post_races_its_expiry,
+    post_is_delayed_until_its_hold_has_expired,
+    post_comes_before_its_hold,
+    post_meets_a_replica_that_lacks_its_hold,
+    post_that_overtakes_its_hold_does_not_wait_for_its_barrier,
+    live_feed_shows_what_is_stable_and_does_not_wait_for_the_rest,
+    returns_race_for_one_number,
+    accounts_change_under_their_holds: FirstPayments,
+    posts_compete_for_the_room_in_an_account: FirstPayments,
+    hold_is_posted_or_voided_although_the_disks_are_full,
+    many_holds_expire_at_once_in_an_idle_cluster,
+    one_sites_wrong_clocks_change_no_steps_outcome,
+    steps_that_depend_on_the_time_wait_while_every_clock_has_jumped,
+    site_that_starts_alone_with_fast_clocks_expires_no_hold,
     site_that_starts_fast_beside_a_slow_witness_ends_no_hold_early,
-    gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass: FirstRules,
-    gateway_that_hears_one_of_the_slow_clocks_lets_no_deadline_pass: FirstRules,
-    payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks: FirstRules,
-    wrong_clock_at_the_witness_is_reported_and_stops_no_hold_after_a_restart: FirstRules,
-    lone_site_that_was_suspended_lets_no_deadline_pass: FirstRules,
-    hold_outlasts_a_power_loss_and_a_site: FirstRules,
-    old_transfer_is_returned_from_the_archive: FirstRules,
-    plain_transfer_and_lookup_meet_the_id_of_a_hold: FirstRules,
+    ledger_of_an_earlier_release_ends_no_hold_early: FirstPayments,
+    gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass,
+    gateway_that_hears_one_of_the_slow_clocks_lets_no_deadline_pass,
+    payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks,
+    wrong_clock_at_the_witness_is_reported_and_stops_no_hold_after_a_restart,
+    lone_site_that_was_suspended_lets_no_deadline_pass,
+    hold_outlasts_a_power_loss_and_a_site,
+    old_transfer_is_returned_from_the_archive,
+    plain_transfer_and_lookup_meet_the_id_of_a_hold,
 ];
 
 const POST: FollowUp = FollowUp::Post(None);
 
-fn payment_is_refused_until_the_switch(world: &mut World) {
-    let call = follow(world, B1, TransferId(1), POST);
-    expect_reply(world, call, Reply::NotEnabled);
-    switch(world);
-    world.wait_about_a_second();
-}
-
 fn post_and_void_race_through_two_gateways(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     for _ in 0..10 {
         let id = begin(world, 0, &[(1, 10), (2, 1)], 9);
         let post = follow(world, A2, id, POST);
@@ -77,7 +70,7 @@ fn post_and_void_race_through_two_gateways(world: &mut World) {
 
 /// The posts span the instant at which their holds expire, so some must win and some must lose.
 fn post_races_its_expiry(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let ids = holds_with_one_deadline(world, 40);
     let expires = world.steps(ids[0]).1[0].expires().expect("it is held");
     world.reach("the holds are about to expire", |it| WallClock::lead_ms(expires, it.now) < 80);
@@ -93,7 +86,7 @@ fn post_races_its_expiry(world: &mut World) {
 }
 
 fn post_is_delayed_until_its_hold_has_expired(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let id = begin(world, 0, &[(1, 1_000)], 1);
     let leader = world.leader(world.setup.placement.of_account(party(0)));
     let gateway = if leader == Some(B1.id()) { B2 } else { B1 };
@@ -108,7 +101,7 @@ fn post_is_delayed_until_its_hold_has_expired(world: &mut World) {
 }
 
 fn post_comes_before_its_hold(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let hold = first_step(world, 0, &[(1, 10)], Deadline::default(), 9);
     let early = follow(world, B1, hold.payment.id, POST);
     expect_reply(world, early, PaymentReply::Invalid(BadStep::UnknownTransfer).into());
@@ -121,7 +114,7 @@ fn post_comes_before_its_hold(world: &mut World) {
 /// The gateway's own replica is behind. It would say that there is no such transfer, that it has not
 /// settled, or that a rival post is for too much.
 fn post_meets_a_replica_that_lacks_its_hold(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let behind = follower(world);
     let appends = move |packet: &Envelope| append(packet, ALL, behind);
     let hold = first_step(world, 0, &[(1, 10)], Deadline::default(), 9);
@@ -148,7 +141,7 @@ fn post_meets_a_replica_that_lacks_its_hold(world: &mut World) {
 }
 
 fn post_that_overtakes_its_hold_does_not_wait_for_its_barrier(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let behind = follower(world);
     // A gateway's first payment asks for the rules, which takes a barrier of its own.
     let earlier = begin(world, 0, &[(1, 10)], 9);
@@ -170,7 +163,7 @@ fn post_that_overtakes_its_hold_does_not_wait_for_its_barrier(world: &mut World)
 
 /// No epoch becomes stable while the replicas cannot confirm each other's results.
 fn live_feed_shows_what_is_stable_and_does_not_wait_for_the_rest(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let holds = |world: &mut World, count| {
         Vec::from_iter((0..count).map(|_| begin(world, 0, &[(1, 1)], 9)))
     };
@@ -207,7 +200,7 @@ fn follower(world: &World) -> Nodes {
 
 /// Three of the four fit. One of them is sent to two gateways.
 fn returns_race_for_one_number(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let id = begin(world, 0, &[(1, 100)], 0);
     let rivals = [(A1, 1), (B1, 2), (A2, 3), (B2, 4), (B3, 1)];
     let calls =
@@ -217,12 +210,14 @@ fn returns_race_for_one_number(world: &mut World) {
     check!(settled == 3 && outcomes[0] == outcomes[4], "the returns get {outcomes:?}");
 }
 
+/// The holds are an earlier release's, and so have reserved no room.
 fn accounts_change_under_their_holds(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let limit = |units: u64| Change::SetLimit(party(4), units.try_into().expect("a valid limit"));
     change(world, limit(50), None);
     let [posted, voided, to_closed] =
         [(4, 1), (4, 1), (0, 4)].map(|(payer, payee)| begin(world, payer, &[(payee, 20)], 9));
+    world.upgrade_until_normal();
     change(world, limit(39), Some(Refusal::FundsHeld));
     change(world, Change::Close(party(4)), Some(Refusal::FundsHeld));
     change(world, Change::Block(party(4)), None);
@@ -238,9 +233,11 @@ fn accounts_change_under_their_holds(world: &mut World) {
 }
 
 /// Whichever post is postponed must get a final answer from the same call.
+/// The holds are an earlier release's, and so have reserved no room.
 fn posts_compete_for_the_room_in_an_account(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let ids = [70, 60].map(|units| begin(world, 0, &[(5, units)], 9));
+    world.upgrade_until_normal();
     let outcomes = ids.map(|id| follow(world, B1, id, POST)).map(|call| outcome(world, call));
     let has_both = [Settled, Declined(Overflow)].iter().all(|&it| outcomes.contains(&Some(it)));
     check!(has_both, "the posts get {outcomes:?}");
@@ -248,7 +245,7 @@ fn posts_compete_for_the_room_in_an_account(world: &mut World) {
 
 /// It would otherwise expire meanwhile.
 fn hold_is_posted_or_voided_although_the_disks_are_full(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let [posted, voided] = [(); 2].map(|()| begin(world, 0, &[(1, 10)], 9));
     report_space(world, ALL);
     for (id, ending, outcome) in
@@ -279,7 +276,7 @@ fn pay_at_within(world: &mut World, gateway: Nodes, from_now_ms: i64) -> CallId 
 
 /// With a3 down, they are most of the clocks.
 fn one_sites_wrong_clocks_change_no_steps_outcome(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     world.kill(A3);
     for lead_ms in [DAY_MS, -DAY_MS] {
         let id = begin(world, 0, &[(1, 10)], 60);
@@ -297,7 +294,7 @@ fn one_sites_wrong_clocks_change_no_steps_outcome(world: &mut World) {
 }
 
 fn steps_that_depend_on_the_time_wait_while_every_clock_has_jumped(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let id = begin(world, 0, &[(1, 10)], 60);
     let set_clocks = |world: &mut World, lead_ms| {
         world.setup.nodes.iter().for_each(|node| world.set_wall_clock(node, lead_ms, 100));
@@ -320,7 +317,7 @@ fn steps_that_depend_on_the_time_wait_while_every_clock_has_jumped(world: &mut W
 
 fn site_that_starts_alone_with_fast_clocks_expires_no_hold(world: &mut World) {
     super::degraded::lose_site_b(world);
-    switch(world);
+    world.begin_payments();
     world.stop_load();
     world.wait_about_a_second();
     let (id, site) = (begin(world, 0, &[(1, 10)], 60), A & world.setup.nodes);
@@ -337,6 +334,12 @@ fn site_that_starts_alone_with_fast_clocks_expires_no_hold(world: &mut World) {
 }
 
 /// The witness's answers fit the fast clocks as well as right ones. By those, the second hold is overdue when the first is ended.
+/// Its own rules would end a hold by the epoch's time, which is too late.
+fn ledger_of_an_earlier_release_ends_no_hold_early(world: &mut World) {
+    world.upgrade_until_normal();
+    site_that_starts_fast_beside_a_slow_witness_ends_no_hold_early(world);
+}
+
 fn site_that_starts_fast_beside_a_slow_witness_ends_no_hold_early(world: &mut World) {
     super::degraded::lose_site_b(world);
     world.begin_payments();
@@ -372,7 +375,7 @@ fn site_that_starts_fast_beside_a_slow_witness_ends_no_hold_early(world: &mut Wo
 
 /// The leaders go by site B's time, and a3 has lost sight of that.
 fn gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let site = B & world.setup.nodes;
     world.kill(ALL);
     site.iter().for_each(|node| world.set_wall_clock(node, -3_000, 100));
@@ -401,7 +404,7 @@ pub(super) fn restart_site_b_with_slow_clocks(world: &mut World) {
 
 /// To a3, b1's looks like one wrong clock.
 fn gateway_that_hears_one_of_the_slow_clocks_lets_no_deadline_pass(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     world.cut(A3, B - B1);
     restart_site_b_with_slow_clocks(world);
     let call = pay_at_within(world, A3, -500);
@@ -412,7 +415,7 @@ fn gateway_that_hears_one_of_the_slow_clocks_lets_no_deadline_pass(world: &mut W
 }
 
 fn payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     restart_site_b_with_slow_clocks(world);
     let leader = world.leader(world.setup.placement.of_account(party(0)));
     let gateway = if leader == Some(A1.id()) { A2 } else { A1 };
@@ -432,7 +435,7 @@ fn payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks(wo
 
 fn wrong_clock_at_the_witness_is_reported_and_stops_no_hold_after_a_restart(world: &mut World) {
     super::degraded::lose_site_b(world);
-    switch(world);
+    world.begin_payments();
     world.stop_load();
     for lead_ms in [3_600_000, -60_000] {
         world.set_wall_clock(W.id(), lead_ms, 100);
@@ -453,7 +456,7 @@ fn wrong_clock_at_the_witness_is_reported_and_stops_no_hold_after_a_restart(worl
 /// Its machines' clocks all but stand still, so they notice nothing.
 fn lone_site_that_was_suspended_lets_no_deadline_pass(world: &mut World) {
     super::degraded::lose_site_b(world);
-    switch(world);
+    world.begin_payments();
     world.stop_load();
     world.wait_about_a_second();
     let set_clocks = |world: &mut World, lead_ms, percent: u32| {
@@ -478,7 +481,7 @@ fn lone_site_that_was_suspended_lets_no_deadline_pass(world: &mut World) {
 }
 
 fn many_holds_expire_at_once_in_an_idle_cluster(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let ids = holds_with_one_deadline(world, 120);
     world.expect("every hold expires", |world| ids.iter().all(|&id| world.steps(id).1.len() == 2));
     let mut epochs = Vec::from_iter(ids.iter().map(|&id| world.steps(id).0[1]));
@@ -487,7 +490,7 @@ fn many_holds_expire_at_once_in_an_idle_cluster(world: &mut World) {
 }
 
 fn hold_outlasts_a_power_loss_and_a_site(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let id = begin(world, 3, &[(1, 200)], 60);
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
@@ -502,7 +505,7 @@ fn hold_outlasts_a_power_loss_and_a_site(world: &mut World) {
 
 /// The transfer is a plain one, and has left the dedup window. Its ID cannot be used for a hold either.
 fn old_transfer_is_returned_from_the_archive(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let id = begin(world, 0, &[(1, 100)], 0);
     let home = world.setup.placement.of_id(id);
     while world.invariants.reference(home).ledger().recent_decision(id).is_some() {
@@ -518,7 +521,7 @@ fn old_transfer_is_returned_from_the_archive(world: &mut World) {
 }
 
 fn plain_transfer_and_lookup_meet_the_id_of_a_hold(world: &mut World) {
-    switch_and_quiesce(world);
+    begin_payments_and_quiesce(world);
     let id = begin(world, 0, &[(1, 10)], 9);
     let transfer = Transfer::new(id, party(0), party(1), amount(10)).expect("the accounts differ");
     let steps = PaymentReply::History(PaymentHistory::of(&world.steps(id).1)).into();
@@ -529,17 +532,9 @@ fn plain_transfer_and_lookup_meet_the_id_of_a_hold(world: &mut World) {
     }
 }
 
-fn switch(world: &mut World) {
-    world.give(A1.id(), Input::Upgrade(Upgrade::of_new_ledger(Rules::PAYMENTS).into()));
-    world.reach("the ledger has payments", |world| {
-        world.invariants.reference(P0).ledger().rules() == Rules::PAYMENTS
-    });
-    world.begin_payments();
-}
-
 /// The load makes no payment, so the accounts have their opening balances.
-fn switch_and_quiesce(world: &mut World) {
-    switch(world);
+fn begin_payments_and_quiesce(world: &mut World) {
+    world.begin_payments();
     world.quiesce();
 }
 
@@ -554,7 +549,7 @@ fn first_step(
     deadline: Deadline,
     seconds: u32,
 ) -> PaymentStep {
-    let payments = world.clients.payments.as_mut().expect("the script has switched");
+    let payments = world.clients.payments.as_mut().expect("the script has begun payments");
     payments.begin(payments.payment(payer, legs), deadline, seconds)
 }
 

@@ -1,10 +1,8 @@
-//! Scripts in which a ledger that has the first rules is switched to the newest, and something
-//! interrupts the switch or takes it back.
+//! Scripts in which a ledger that has the first rules switches by itself, and something interrupts the
+//! switch or takes it back.
 
-use ledger::{
-    AdminAction, AdminOp, AuditAction, Change, Command, Entry, Executor, Partition, Rules,
-};
-use node::Message;
+use ledger::{AdminAction, AdminOp, AuditAction, CallRef, Change, Command, Rules};
+use node::{CheckValue, Input, Message};
 use replication::Site;
 use service::{Call, Caller, Reply};
 
@@ -14,131 +12,131 @@ use super::recoveries::recover;
 use super::scripts;
 use crate::failure::check;
 use crate::nodes::*;
-use crate::upgrades::to_the_newest;
 use crate::world::World;
 
 scripts![
+    idle_ledger_switches_by_itself: FirstRules,
     switch_is_all_or_nothing_when_every_node_is_killed_amid_it: FirstRules,
-    funding_that_the_switch_overtakes_begins_again_and_finds_its_id_used: FirstRules,
+    calls_that_arrive_before_the_switch_are_decided_after_it: FirstRules,
+    funding_that_the_earlier_release_left_in_the_log_gets_no_conflict: FirstRules,
     recovery_keeps_a_switch_that_both_sites_have: FirstRules,
-    recovery_that_loses_the_switch_leaves_the_first_rules: FirstRules,
-    recovery_that_cuts_off_a_surviving_switch_leaves_the_first_rules: FirstRules,
-    recovery_that_cuts_just_before_the_switch_leaves_the_first_rules: FirstRules,
-    restore_from_before_the_switch_leaves_the_first_rules: FirstRules,
+    recovery_that_loses_the_switch_makes_it_again: FirstRules,
+    recovery_that_cuts_off_a_surviving_switch_makes_it_again: FirstRules,
 ];
+
+fn idle_ledger_switches_by_itself(world: &mut World) {
+    world.quiesce();
+    world.upgrade();
+    expect_one_switch(world);
+}
 
 /// The checks at the end of every run compare the partitions' rules.
 fn switch_is_all_or_nothing_when_every_node_is_killed_amid_it(world: &mut World) {
-    world.ask_for_upgrade(A1);
-    world.wait(0..=8);
+    world.upgrade();
+    world.reach("partition 0 has a leader", |world| world.leader(P0).is_some());
+    world.wait(0..=40);
     world.restart(ALL);
     world.expect_service();
-    switch_and_expect_one_audit_entry(world);
+    expect_one_switch(world);
 }
 
-/// b3 has seen the first rules, which let a funding share a transfer's ID, and so has not reserved it.
-fn funding_that_the_switch_overtakes_begins_again_and_finds_its_id_used(world: &mut World) {
+/// Under the first rules, an operator's transfer would be missing from the audit log.
+fn calls_that_arrive_before_the_switch_are_decided_after_it(world: &mut World) {
+    world.quiesce();
+    // Partition 0 cannot log the switch, while the others could log commands.
+    world.hold(|packet| append(packet, ALL, ALL) && packet.partition() == Some(P0));
+    world.upgrade();
+    world.reach("partition 1 has a leader", |world| world.leader(P1).is_some());
+    let mut sent = Vec::new();
+    for _ in 0..20 {
+        let transfer = world.clients.workload.probe_transfer(P1);
+        sent.push(transfer.id);
+        world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
+        world.wait(4..=5);
+    }
+    world.require("the switch has not been made", world.rules() == Rules::V1);
+    world.repair_links();
+    world.wait_about_a_second();
+    world.quiesce();
+    sent.retain(|&id| world.decision(id).is_some());
+    world.require("a transfer is decided", !sent.is_empty());
+    let entries = &world.invariants.reference(P0).audit_trail.entries;
+    for id in sent {
+        let is_audited = entries.iter().any(
+            |entry| matches!(&entry.action, AuditAction::Paid(_, payment, _) if payment.id == id),
+        );
+        check!(is_audited, "transfer {id:?} was decided by the first rules");
+    }
+}
+
+/// Those rules let a funding have a transfer's ID, and it reserved none. An operator who was told of a
+/// conflict would fund the account again.
+fn funding_that_the_earlier_release_left_in_the_log_gets_no_conflict(world: &mut World) {
     world.quiesce();
     let transfer = world.clients.workload.probe_transfer(P0);
     let paid = world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
     world.reach("the transfer is decided", |world| world.is_answered(paid));
-    let funding = AdminAction::Change(Change::Fund(transfer.credit, transfer.amount));
-    let fund = |world: &mut World, at: Nodes| {
-        world.call(
-            at.id(),
-            Caller::Operator,
-            Call::AdminOp(AdminOp::new(transfer.id, funding).into()),
-        )
-    };
-    world.hold(|packet| {
-        matches!(&packet.message, Message::Commands(_, it, _) if matches!(it[..], [Command::AdminOp(..), ..]))
+    world.quiesce();
+    let op = AdminOp::new(
+        transfer.id,
+        AdminAction::Change(Change::Fund(transfer.credit, transfer.amount)),
+    );
+    // Its epoch cannot be executed while another log lacks it.
+    world.hold(|packet| append(packet, ALL, ALL) && packet.partition() == Some(P1));
+    let (before, batch) = (
+        world.invariants.reference(P0).last_index(),
+        vec![Command::AdminOp(CallRef(0), op.into())],
+    );
+    let check = CheckValue::of_commands(&batch);
+    world.give(A1.id(), Input::Message(A2.id(), Message::Commands(P0, batch, check)));
+    world.reach("the funding is committed", |world| {
+        world.invariants.reference(P0).last_index() > before
     });
-    let first = fund(world, B3);
-    world.wait(100..=120);
-    world.upgrade();
-    let second = fund(world, A2);
-    world.reach("the second call is answered", |world| world.clients.reply(second).is_some());
-    world.require("the first call still waits", world.clients.reply(first).is_none());
+    world.stop_the_earlier_release();
     world.repair_links();
-    world.expect("the first call is answered", |world| world.clients.reply(first).is_some());
-    for reply in [first, second].map(|call| world.clients.reply(call)) {
-        check!(reply == Some(&Reply::Conflict), "a funding with a transfer's ID gets {reply:?}");
-    }
+    world.start(ALL);
+
+    let reply = loop {
+        let call = world.call(A1.id(), Caller::Operator, Call::AdminOp(op.into()));
+        world.expect("the call ends", |world| world.clients.reply(call).is_some());
+        match world.clients.reply(call) {
+            Some(Reply::Retry(_)) => world.wait(1..=2),
+            reply => break reply.cloned(),
+        }
+    };
+    let done = Reply::Changed { refusal: None, replayed: true };
+    check!(reply == Some(done), "a funding that takes effect gets {reply:?}");
 }
 
 fn recovery_keeps_a_switch_that_both_sites_have(world: &mut World) {
-    world.upgrade();
+    world.upgrade_until_normal();
+    expect_one_switch(world);
     let_site_a_serve_alone(world);
-    recover_site_b_with(Rules::NEWEST, world);
+    recover_site_b(world);
 }
 
-fn recovery_that_loses_the_switch_leaves_the_first_rules(world: &mut World) {
+fn recovery_that_loses_the_switch_makes_it_again(world: &mut World) {
     let_site_a_serve_alone(world);
     world.hold(|packet| append(packet, A, B));
     world.upgrade();
+    expect_one_switch(world);
     world.pay_until_settled(A1);
-    recover_site_b_with(Rules::V1, world);
+    recover_site_b(world);
 }
 
-fn recovery_that_cuts_off_a_surviving_switch_leaves_the_first_rules(world: &mut World) {
-    cut_off_a_surviving_switch(3, world);
-}
-
-/// The first entry after a recovery's cut is still executed, without its commands.
-fn recovery_that_cuts_just_before_the_switch_leaves_the_first_rules(world: &mut World) {
-    cut_off_a_surviving_switch(0, world);
-}
-
-/// Site B has the entry with the switch, but another log ends this many transfers before its epoch.
-fn cut_off_a_surviving_switch(transfers: usize, world: &mut World) {
+/// Site B has the entry with the switch, but another log ends before its epoch. The first entry after a
+/// recovery's cut is still executed, without its commands.
+fn recovery_that_cuts_off_a_surviving_switch_makes_it_again(world: &mut World) {
     let_site_a_serve_alone(world);
     world.hold(|packet| {
         append(packet, A, B) && packet.partition() == Some(P1) || delivery(packet, P1, P0)
     });
-    (0..transfers).for_each(|_| world.pay_until_settled(A1));
     world.upgrade();
+    expect_one_switch(world);
     let index = world.invariants.reference(P0).last_index();
     world.reach("site B has the switch", |world| world.p0_replica(B1).known_committed >= index);
     world.wait(100..=150);
-    recover_site_b_with(Rules::V1, world);
-}
-
-fn restore_from_before_the_switch_leaves_the_first_rules(world: &mut World) {
-    world.take_last_backup_cut();
-    world.upgrade();
-    world.take_last_backup_cut();
-    world.quiesce();
-    let epochs: Vec<_> = world.invariants.reference(P0).backup_cuts.keys().copied().collect();
-    world.require("there are two cuts", epochs.len() == 2);
-    for (epoch, rules) in epochs.into_iter().zip([Rules::V1, Rules::NEWEST]) {
-        let restored = world.restore_cut(epoch);
-        check!(restored.iter().all(|it| it.rules() == rules), "cut {epoch} lacks rules {rules}");
-        let switched = switch_restored(restored).all(|it| it.rules() == Rules::NEWEST);
-        check!(switched, "the ledger of cut {epoch} does not switch");
-    }
-}
-
-/// Executes a restored ledger's first epoch, which has the switch in it.
-fn switch_restored(partitions: Vec<Partition>) -> impl Iterator<Item = Partition> {
-    const ROUNDS: usize = 8;
-    let mut executors: Vec<_> = partitions.into_iter().map(Executor::new).collect();
-    let mut commands = vec![Command::Upgrade(to_the_newest())];
-    for executor in &mut executors {
-        let (epoch, commands) = (executor.logged().next(), std::mem::take(&mut commands));
-        executor.commit(Entry { epoch, commands, ..Entry::default() }).expect("it is the next");
-    }
-    let placement = executors[0].partition().placement();
-    for to in (0..ROUNDS).flat_map(|_| placement.all()) {
-        for from in placement.all() {
-            if let Some(step) = executors[to.index()].awaited(from)
-                && let Some(message) = executors[from.index()].message(to, step).cloned()
-            {
-                executors[to.index()].receive(from, step, message);
-            }
-        }
-        executors[to.index()].advance(&mut Vec::new()).expect("the partitions agree");
-    }
-    executors.into_iter().map(Executor::into_partition)
+    recover_site_b(world);
 }
 
 fn let_site_a_serve_alone(world: &mut World) {
@@ -149,7 +147,7 @@ fn let_site_a_serve_alone(world: &mut World) {
     world.wait_about_a_second();
 }
 
-fn recover_site_b_with(rules: Rules, world: &mut World) {
+fn recover_site_b(world: &mut World) {
     world.kill(A);
     world.hold(|_| false);
     world.clear_maintenance();
@@ -157,14 +155,13 @@ fn recover_site_b_with(rules: Rules, world: &mut World) {
     world.pay_until_settled(B1);
     for partition in world.setup.placement.all() {
         let found = world.executor(B1.id(), partition).map(|it| it.partition().rules());
-        check!(found == Some(rules), "p{} has {found:?}, and not {rules:?}", partition.0);
+        check!(found == Some(Rules::OLDEST_SERVED), "p{} has {found:?}", partition.0);
     }
-    switch_and_expect_one_audit_entry(world);
-    world.pay_until_settled(B1);
+    expect_one_switch(world);
 }
 
-fn switch_and_expect_one_audit_entry(world: &mut World) {
-    world.upgrade();
+fn expect_one_switch(world: &mut World) {
+    world.expect("the ledger switches", |world| world.rules() == Rules::OLDEST_SERVED);
     let entries = world.invariants.reference(P0).audit_trail.entries.iter();
     let switches = entries.filter(|it| matches!(it.action, AuditAction::Upgraded { .. })).count();
     check!(switches == 1, "the audit log has {switches} switches");

@@ -96,17 +96,6 @@ impl Admin {
         !self.reports.is_empty() || !self.submitted.is_empty()
     }
 
-    /// The rules by which a funding under this key must reserve its ID. An operation that is under way
-    /// needs no reservation, and may have been logged without one just before a switch.
-    pub(crate) fn rules_for_reserving(&self, books: &Books, key: StepKey) -> Rules {
-        let mut submitted = self.submitted.iter();
-        if submitted.any(|(_, op)| StepKey::of_admin_op(op.id) == key) {
-            Rules::V1
-        } else {
-            books.rules()
-        }
-    }
-
     /// Adds its reports and directives to the votes of the first pass.
     pub(crate) fn add_to_votes(
         &mut self,

@@ -19,8 +19,7 @@ use std::sync::Arc;
 
 use model::{
     Acts, Approval, Attribution, AuditAction, Cover, KeySerial, KeyedStep, Proposal,
-    ProposalAnswer, ProposalNumber, ProposalQuery, ProposalRefusal, ProposalStep, Rules, Timestamp,
-    Voter,
+    ProposalAnswer, ProposalNumber, ProposalQuery, ProposalRefusal, ProposalStep, Timestamp, Voter,
 };
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
@@ -74,12 +73,11 @@ impl Admin {
         votes.filter_map(|(name, key)| Some(Voter { name: name?, key }))
     }
 
-    /// Those of all open proposals, or `None` before rules 5.
-    pub(crate) fn voters(&self, books: &Books) -> Option<BTreeSet<Voter>> {
-        self.voting_keys.as_ref()?;
+    /// Those of all open proposals.
+    pub(crate) fn voters(&self, books: &Books) -> BTreeSet<Voter> {
         let nobody = BTreeSet::new();
         let open = self.open_proposals(books, Bound::Unbounded, &nobody);
-        Some(open.flat_map(|it| self.voters_of(it)).collect())
+        open.flat_map(|it| self.voters_of(it)).collect()
     }
 
     pub(crate) fn proposals(
@@ -112,15 +110,14 @@ impl Admin {
         first.filter(|it| it.number == number).cloned().ok_or(ProposalRefusal::Unknown)
     }
 
-    /// The first approval that covers the longest start of these acts. Before rules 5 it must cover them all,
-    /// since nothing would keep a late copy of the rest from passing under it.
+    /// The first approval that covers the longest start of these acts.
     pub(crate) fn approval_of(
         &self,
         books: &Books,
         acts: &[String],
         revoked: &BTreeSet<Voter>,
     ) -> Option<Cover> {
-        let least = if books.rules() >= Rules::V5 { acts.len().min(1) } else { acts.len() };
+        let least = acts.len().min(1);
         let approved = self.open_proposals(books, Bound::Unbounded, revoked).filter_map(|it| {
             let len = acts.iter().take_while(|&act| it.acts.contains(act)).count();
             (len >= least).then_some((it, it.approved_by?, len))

@@ -2,18 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use model::{Cover, ProposalAnswer, ProposalQuery, Rules, StepKey, Voter};
+use model::{Cover, ProposalAnswer, ProposalQuery, Voter};
 
 use crate::Partition;
 
 impl Partition {
-    /// The rules by which a funding under this key must reserve its ID.
-    pub fn rules_for_reserving(&self, key: StepKey) -> Rules {
-        self.admin.rules_for_reserving(&self.books, key)
-    }
-
-    /// The voters of all open proposals, or `None` before rules 5.
-    pub fn voters(&self) -> Option<BTreeSet<Voter>> {
+    /// The voters of all open proposals.
+    pub fn voters(&self) -> BTreeSet<Voter> {
         self.admin.voters(&self.books)
     }
 

@@ -299,9 +299,6 @@ fn a_funding_that_has_reserved_no_id_takes_effect_only_until_the_switch() {
     bank.queue(ADMIN, unreserved(1));
     bank.queue(ADMIN, Command::Upgrade(Upgrade::of_new_ledger(Rules::V4).into()));
     bank.run_epoch();
-    let keys = [1, 2].map(|id| meridian_ledger::StepKey::of_admin_op(TransferId(id)));
-    let rules = keys.map(|key| bank.replica(ADMIN).partition().rules_for_reserving(key));
-    assert_eq!(rules, [Rules::V1, Rules::V4]);
     bank.queue(ADMIN, unreserved(2));
     let withdrawal = AdminAction::Change(Withdraw(account(1), amount(1)));
     bank.queue(ADMIN, Command::AdminOp(CALL, AdminOp::new(TransferId(3), withdrawal).into()));
@@ -339,7 +336,7 @@ fn a_proposal_is_void_once_the_key_of_either_of_its_votes_is_revoked() {
         bank.restart(checkpoints);
         bank.finish();
         let admin = bank.replica(ADMIN).partition();
-        assert_eq!(admin.voters(), Some([alice, bob].into()));
+        assert_eq!(admin.voters(), [alice, bob].into());
         let is_approved = |revoked| admin.approval_of(&["it".into()], &[revoked].into()).is_some();
         assert_eq!([carol, revoked].map(is_approved), [true, false]);
         assert_eq!(bank.vote(carol, ProposalStep::Approve(number), &[revoked]), None);

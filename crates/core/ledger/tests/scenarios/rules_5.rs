@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use meridian_ledger::DeclineReason::{AccountBlocked, AccountClosed, InsufficientFunds, Overflow};
 use meridian_ledger::StepOutcome::{Declined, Held, Settled, Voided};
 use meridian_ledger::{
-    Attribution, Balance, CallRef, Change, Command, Event, FeedItem, FollowUp, Mandate, Opening,
-    OpeningResult, Outcome, OwnBlock, OwnChange, OwnOpening, Refusal, Rules, StepRequest,
+    AdminAction, AdminOp, Attribution, Balance, CallRef, Change, Command, Event, FeedItem,
+    FollowUp, Mandate, Opening, OpeningResult, Outcome, OwnBlock, OwnChange, OwnOpening, Refusal,
+    Rules, StepRequest, TransferId,
 };
 
 use crate::bank::{ADMIN, Bank, account, transfer};
@@ -306,9 +307,18 @@ fn a_hold_lasts_until_the_clocks_reach_its_end_although_the_ledgers_time_has() {
     assert_eq!(held, [[7, 0, 0], [7, 7, 0]]);
 }
 
-mod known_issues {
-    use meridian_ledger::{AdminAction, AdminOp, TransferId};
+/// No ledger serves under these rules any more, but their logs must replay as they ran.
+#[test]
+fn a_late_funding_with_a_transfers_id_replays_as_rules_3_made_it() {
+    let mut bank = Bank::under(Rules::V3, &[(200, 0), (0, 0)]);
+    assert_eq!(bank.begin(pay(1, 1, &[(2, 100)])), Settled);
+    let funding = AdminAction::Change(Change::Fund(account(2), amount(30)));
+    bank.queue(ADMIN, Command::AdminOp(CallRef(0), AdminOp::new(TransferId(1), funding).into()));
+    bank.finish();
+    assert_eq!(bank.balance(2), 130);
+}
 
+mod known_issues {
     use super::*;
 
     /// The post would have to move money into a closed account.
@@ -328,20 +338,5 @@ mod known_issues {
         let mut bank = Bank::under(Rules::NEWEST, &[(200, 0), (0, 0), (0, most)]);
         assert_eq!(bank.begin(hold(1, 1, &[(2, 100)])), Held);
         assert_eq!(bank.submit(transfer(2, 3, 2, most)), Some(Outcome::Settled));
-    }
-
-    /// No release can switch a ledger to these rules any more, but their logs must replay as they ran.
-    #[test]
-    #[should_panic(expected = "the funding has taken effect")]
-    fn a_late_funding_with_a_transfers_id_has_no_effect_under_rules_3() {
-        let mut bank = Bank::under(Rules::V3, &[(200, 0), (0, 0)]);
-        assert_eq!(bank.begin(pay(1, 1, &[(2, 100)])), Settled);
-        let funding = AdminAction::Change(Change::Fund(account(2), amount(30)));
-        bank.queue(
-            ADMIN,
-            Command::AdminOp(CallRef(0), AdminOp::new(TransferId(1), funding).into()),
-        );
-        bank.finish();
-        assert_eq!(bank.balance(2), 100, "the funding has taken effect");
     }
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, MemberId, OverdraftLimit, Rules};
+use crate::{AccountId, Amount, MemberId, OverdraftLimit};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Change {
@@ -31,15 +31,6 @@ pub enum Change {
 }
 
 impl Change {
-    /// The earliest rules that have this change.
-    pub fn first_rules(self) -> Rules {
-        match self {
-            Self::Withdraw(..) | Self::SetQuota(..) => Rules::PAYMENTS,
-            Self::SetTwoPerson(_) => Rules::OVERSIGHT,
-            _ => Rules::V1,
-        }
-    }
-
     /// The account to be changed. It is `None` for a change that concerns every partition.
     pub fn account(self) -> Option<AccountId> {
         match self {

@@ -134,10 +134,7 @@ impl ExecutionStage {
                 Reply::Retry(RetryReason::OutcomeUnknown)
             }
             call => {
-                let Self { gateway, replicator, replicas, config, outbox, .. } = self;
-                if caller == Caller::Operator {
-                    replicas.values().for_each(|it| gateway.note_rules(it.ledger().rules()));
-                }
+                let Self { gateway, replicator, config, outbox, .. } = self;
                 let round = || replicator.round_of_arrival();
                 return gateway.call(id, caller, call, round, config, outbox);
             }
@@ -222,7 +219,7 @@ impl ExecutionStage {
     fn receive_progress(&mut self, from: NodeId, progress: Progress) {
         for reported in &progress.replicas {
             if self.replicas.is_empty() {
-                self.gateway.note_rules(reported.rules);
+                self.reported_rules = self.reported_rules.max(Some(reported.rules));
             }
             if let Some(replica) = self.replicas.get_mut(&reported.partition) {
                 replica.receive_progress(from, reported, self.outbox.now);

@@ -33,6 +33,8 @@ pub struct ExecutionStage {
     /// While replication has yet to take an input, those that came after it, with their times.
     deferred: Option<Vec<(Time, Input)>>,
     replicas: Replicas,
+    /// The latest rules that other nodes have reported while this one had no replica.
+    reported_rules: Option<Rules>,
     run_side_by_side: RunSideBySide,
     exchange: Exchange,
     clocks: Clocks,
@@ -82,6 +84,7 @@ impl ExecutionStage {
             replicator,
             deferred: None,
             replicas,
+            reported_rules: None,
             run_side_by_side,
             exchange: Exchange::default(),
             clocks: Clocks::new(incarnation),
@@ -135,12 +138,12 @@ impl ExecutionStage {
 
     /// The same, or later rules that another node's replica has reported. A machine may hold no replica.
     pub fn known_rules(&self) -> Option<Rules> {
-        self.rules().max(Some(self.gateway.rules()).filter(|&it| it > Rules::V1))
+        self.rules().max(self.reported_rules)
     }
 
-    /// Whether the two-person rule is known to be off. It is not until a replica here has finished an epoch.
+    /// Whether the two-person rule is known to be off. It is not until a replica here has the served rules.
     pub fn lets_one_operator_act(&self) -> bool {
-        self.rules().is_some()
+        self.rules() >= Some(Rules::OLDEST_SERVED)
             && self.replicas.values().all(|it| !it.ledger().admin().is_two_person())
     }
 

@@ -31,18 +31,13 @@ pub(super) enum AdminTask {
 #[derive(Serialize)]
 pub(super) enum Write {
     Op(Box<AdminOp>),
-    UnreservedFunding(Box<AdminOp>),
     Note(Box<Note>),
 }
 
 impl Write {
-    pub fn is_unreserved_funding(&self) -> bool {
-        matches!(self, Self::UnreservedFunding(_))
-    }
-
     fn key(&self) -> StepKey {
         match self {
-            Self::Op(op) | Self::UnreservedFunding(op) => StepKey::of_admin_op(op.id),
+            Self::Op(op) => StepKey::of_admin_op(op.id),
             Self::Note(note) => StepKey::of_note(note.id),
         }
     }
@@ -50,7 +45,6 @@ impl Write {
     fn command(&self, origin: CallRef, absent_below: ArchiveOffset) -> Command {
         match self {
             Self::Op(op) => Command::LookedUpOp(origin, op.clone(), absent_below),
-            Self::UnreservedFunding(op) => Command::AdminOp(origin, op.clone()),
             Self::Note(note) => Command::Note(origin, note.clone(), absent_below),
         }
     }
@@ -106,7 +100,7 @@ impl AdminTask {
         outbox: &mut Outbox,
     ) -> Option<Reply> {
         match (&mut *self, response) {
-            (Self::Write { what, awaits_lookup, .. }, Response::AdminOpUnknown(_, below)) => {
+            (Self::Write { what, awaits_lookup, .. }, Response::AdminOpUnknown(below)) => {
                 if std::mem::take(awaits_lookup) {
                     outbox.log(AuditLog::ADMIN_PARTITION, what.command(origin, below));
                 }
@@ -121,7 +115,7 @@ impl AdminTask {
             }
             (Self::Write { what, .. }, Response::AdminOpFinished(finished, report)) => {
                 let RecentOutcome { outcome, origin: first_call } = *finished;
-                let (Write::Op(op) | Write::UnreservedFunding(op)) = &*what else {
+                let Write::Op(op) = &*what else {
                     return Some(Reply::Noted);
                 };
                 match (outcome, report) {

@@ -4,15 +4,15 @@
 //! ID. Only the ID's own partition can promise that. A funding therefore takes three rounds:
 //!
 //! 1. If the audit log has the ID, that is the answer. Rules 1 let a transfer use the ID of a funding, and
-//!    a retry of that funding must not get a conflict, or the operator would fund the account again.
+//!    a retry of that funding must not get a conflict, or the operator would fund the account again. The
+//!    question waits for a barrier, which follows the switch, and so sees every funding of those rules.
 //!    If the account's member is paused after a loss, the call ends here, before it has used the ID.
-//! 2. From rules 2, the gateway logs a reservation of the ID. If a transfer has it, that is a conflict.
-//! 3. It logs the funding like any other admin operation. If it has skipped the reservation, and the rules
-//!    have been switched since, that stays undecided, and it begins again.
+//! 2. The gateway logs a reservation of the ID. If a transfer has it, that is a conflict.
+//! 3. It logs the funding like any other admin operation.
 
 use ledger::{
     AccountId, AdminAction, AdminOp, AuditLog, CallRef, Change, PartitionId, PausedSide, Placement,
-    Rules, StepKey, Transfer,
+    StepKey, Transfer,
 };
 use serde::Serialize;
 use service::{Caller, Reply};
@@ -78,12 +78,7 @@ impl FundingTask {
         outbox: &mut Outbox,
     ) -> Option<Reply> {
         let is_last_round = self.question.is_none() && self.reservation.is_none();
-        let is_unreserved =
-            matches!(&self.funding, AdminTask::Write { what, .. } if what.is_unreserved_funding());
         match response {
-            Response::AdminOpUndecided(_) if is_unreserved => {
-                *self = Self::new(self.op.clone(), &self.placement);
-            }
             _ if is_last_round || matches!(response, Response::AdminOpFinished(..)) => {
                 return self.funding.on_response(response, origin, outbox);
             }
@@ -93,12 +88,9 @@ impl FundingTask {
                     return Some(Reply::Retry(self.money().1.into()));
                 }
             }
-            Response::AdminOpUnknown(rules, _) => {
+            Response::AdminOpUnknown(_) => {
                 self.question.take_if(|question| matches!(question, Query::AdminOp(_)))?;
                 self.question = Some(Query::IsPaused(self.money().0));
-                if self.reservation.take_if(|_| rules < Rules::V2).is_some() {
-                    self.funding = AdminTask::write(Write::UnreservedFunding(self.op.clone()));
-                }
             }
             response => match self.reservation.as_mut()?.on_response(response, origin, outbox)? {
                 Reply::Decided { .. } => self.reservation = None,

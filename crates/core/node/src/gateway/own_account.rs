@@ -102,11 +102,8 @@ impl OwnAccountTask {
                     Some(Reply::Retry(RetryReason::OutcomeUnknown))
                 };
             }
-            // The earlier rules leave the revision as it is.
-            OwnChange::NotEnabled if self.renews => {
-                return self.aim_at((tried? - 2, false), origin, outbox);
-            }
-            OwnChange::NotEnabled => return Some(Reply::NotEnabled),
+            // Only a replay of old rules gives this, and it is no answer to this call.
+            OwnChange::NotEnabled => return None,
             OwnChange::UnknownAccount => return Some(Reply::UnknownAccount),
             OwnChange::NotYours if self.revision.is_some() => return Some(Reply::Forbidden),
             OwnChange::NotYours => OwnRefusal::AccountTaken,

@@ -11,7 +11,6 @@ use ledger::{
     AccountId, AuditLog, CallRef, Command, KeyedStep, PartitionId, Placement, ProposalAnswer,
     ProposalRefusal, ProposalStep, Voter,
 };
-use serde::Serialize;
 use service::{Credential, ProposalCall, Reply, accounts_of_act};
 
 use crate::Sealed;
@@ -25,22 +24,15 @@ pub(super) struct ProposalTask {
     unchecked: Sealed<BTreeMap<PartitionId, BTreeSet<AccountId>>>,
     /// It is taken once those accounts have been read from the acts.
     unparsed: Sealed<Option<Placement>>,
-    voters: Sealed<Voters>,
-}
-
-#[derive(Serialize)]
-enum Voters {
-    Awaited,
-    /// The ledger's rules keep no keys.
-    Unkeyed,
-    Revoked(BTreeSet<Voter>),
+    /// The voters whose keys are revoked, once they are known.
+    revoked: Sealed<Option<BTreeSet<Voter>>>,
 }
 
 impl ProposalTask {
     pub fn new(call: ProposalCall, credential: Credential, placement: &Placement) -> Self {
         let (unchecked, unparsed) = (BTreeMap::new().into(), Some(*placement).into());
-        let (credential, voters) = (credential.into(), Voters::Awaited.into());
-        Self { call: call.into(), credential, unchecked, unparsed, voters }
+        let (credential, revoked) = (credential.into(), None.into());
+        Self { call: call.into(), credential, unchecked, unparsed, revoked }
     }
 
     /// This takes milliseconds, so a call that is refused must not get as far.
@@ -73,30 +65,25 @@ impl ProposalTask {
         for (&partition, accounts) in &*self.unchecked {
             outbox.read(partition, origin, Query::FirstUnknown(accounts.iter().copied().collect()));
         }
-        if matches!(*self.voters, Voters::Awaited) {
+        if self.revoked.is_none() {
             outbox.read(AuditLog::ADMIN_PARTITION, origin, Query::Voters);
         }
         self.ask_if_ready(origin, outbox);
     }
 
     fn ask_if_ready(&self, origin: CallRef, outbox: &mut Outbox) {
-        let revoked = match &*self.voters {
-            _ if !self.unchecked.is_empty() => return,
-            Voters::Awaited => return,
-            Voters::Unkeyed => None,
-            Voters::Revoked(voters) => Some(voters.clone()),
+        let Some(revoked) = self.revoked.as_ref().filter(|_| self.unchecked.is_empty()).cloned()
+        else {
+            return;
         };
         let partition = AuditLog::ADMIN_PARTITION;
-        match (self.call.clone().open(), revoked) {
-            (ProposalCall::Step(by, step), Some(revoked)) => {
+        match self.call.clone().open() {
+            ProposalCall::Step(by, step) => {
                 let step = KeyedStep { by, key: self.credential.key, step, revoked };
                 outbox.log(partition, Command::KeyedProposal(origin, step.into()))
             }
-            (ProposalCall::Step(by, step), None) => {
-                outbox.log(partition, Command::Proposal(origin, (by, step).into()))
-            }
-            (ProposalCall::Read(query), revoked) => {
-                let query = Query::Proposals((query, revoked.unwrap_or_default()).into());
+            ProposalCall::Read(query) => {
+                let query = Query::Proposals((query, revoked).into());
                 outbox.read(partition, origin, query)
             }
         }
@@ -118,13 +105,9 @@ impl ProposalTask {
                     return Some(Reply::Proposal(refusal.into()));
                 }
             }
-            Response::Voters(all) if matches!(*self.voters, Voters::Awaited) => {
-                self.voters = all
-                    .map_or(Voters::Unkeyed, |mut voters| {
-                        voters.retain(|it| self.credential.has_revoked(it));
-                        Voters::Revoked(voters)
-                    })
-                    .into();
+            Response::Voters(mut voters) if self.revoked.is_none() => {
+                voters.retain(|voter| self.credential.has_revoked(voter));
+                self.revoked = Some(voters).into();
             }
             _ => return None,
         }
@@ -158,7 +141,7 @@ mod tests {
         let step = ProposalStep::Propose { acts: BTreeSet::new().into(), seconds: 1 };
         let call = ProposalCall::Step(Default::default(), step);
         let mut task = ProposalTask::new(call, Credential::default(), &placement);
-        *task.voters.corrupt() = Voters::Unkeyed;
+        *task.revoked.corrupt() = Some(BTreeSet::new());
         task.start(CallRef(0), &mut Outbox::new(replication::NodeId(1), 1, 1, Time::ZERO));
     }
 }

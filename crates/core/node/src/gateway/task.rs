@@ -2,7 +2,7 @@
 
 use ledger::{
     AccountId, AuditLog, CallRef, Command, Confirmation, MemberId, Opening, OpeningBatch,
-    OpeningResult, OwnChange, PartitionId, Rules,
+    OpeningResult, OwnChange, PartitionId,
 };
 use serde::Serialize;
 use service::{
@@ -65,9 +65,6 @@ pub(super) enum Task {
     OwnAccount(Sealed<OwnAccountTask>),
     ConfirmBlocks(Sealed<Confirmation>),
     Operator(Box<OperatorTask>),
-    /// A task that must not start until these rules are known to be in force. The ledger would leave a
-    /// step undecided, and would use a change's ID up for its refusal. The task is taken when it starts.
-    Gated(Rules, Option<Box<Task>>),
 }
 
 /// One partition's openings, and their indexes in the call.
@@ -209,7 +206,6 @@ impl Task {
             }
             Self::Proposal(task) => bulky(1 + task.len_in_bytes() / PROPOSAL_BYTES_PER_WEIGHT),
             Self::Position(..) => small(partitions.div_ceil(PARTITIONS_PER_WEIGHT)),
-            Self::Gated(_, Some(task)) => task.cost(partitions),
             Self::Operator(it) => it.task.cost(partitions),
             Self::Balance { .. }
             | Self::Query(_)
@@ -217,8 +213,7 @@ impl Task {
             | Self::Funding(_)
             | Self::Step(_)
             | Self::OwnAccount(_)
-            | Self::ConfirmBlocks(_)
-            | Self::Gated(_, None) => small(1),
+            | Self::ConfirmBlocks(_) => small(1),
         }
     }
 
@@ -240,9 +235,7 @@ impl Task {
             Self::Balance { partition, .. } => test(*partition),
             Self::Query(query) => query.involves(&test),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
-            Self::Admin(_) | Self::ConfirmBlocks(_) | Self::Gated(..) => {
-                test(AuditLog::ADMIN_PARTITION)
-            }
+            Self::Admin(_) | Self::ConfirmBlocks(_) => test(AuditLog::ADMIN_PARTITION),
             Self::Proposal(task) => task.involves(test),
             Self::Funding(task) => task.unchecked().involves(test),
             Self::Step(task) => task.unchecked().involves(test),
@@ -276,7 +269,6 @@ impl Task {
             Self::ConfirmBlocks(confirmation) => outbox
                 .log(AuditLog::ADMIN_PARTITION, Command::ConfirmBlocks(origin, **confirmation)),
             Self::Operator(task) => task.start(origin, outbox),
-            Self::Gated(..) => outbox.read(AuditLog::ADMIN_PARTITION, origin, Query::Rules),
         }
     }
 
@@ -297,13 +289,6 @@ impl Task {
         caller: Caller,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
-        if let (Self::Gated(first_rules, task), Response::Rules(rules)) = (&mut *self, &response) {
-            if rules < first_rules {
-                return Some(Reply::NotEnabled);
-            }
-            *self = *task.take()?;
-            self.start(origin, outbox);
-        }
         match (self, response) {
             (Self::Transfer(task), response) => {
                 task.change(|it| it.on_response(response, origin, outbox))

@@ -25,14 +25,7 @@ impl Fixture {
         let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
         let tuning = Tuning { concurrency_min: 1, ..Tuning::default() };
         let (config, mut outbox) = (
-            Config {
-                me,
-                ledger_id: 0,
-                placement,
-                first_rules: ledger::Rules::NEWEST,
-                begins_with_two_person: None,
-                tuning,
-            },
+            Config { me, ledger_id: 0, placement, begins_with_two_person: false, tuning },
             Outbox::new(me, 1, 1, Time::ZERO),
         );
         outbox.routes[0] = route;
@@ -93,7 +86,7 @@ fn a_call_whose_caller_has_changed_while_it_waited_does_not_go_on() {
     let Fixture { mut gateway, mut outbox, .. } = Fixture::with_calls(1, LEADER);
     let origin = gateway.calls.oldest();
     *gateway.calls.get(origin).unwrap().caller.corrupt() = Caller::Member(7.try_into().unwrap());
-    gateway.on_response(origin, Response::Rules(Rules::V1), &mut outbox);
+    gateway.on_response(origin, Response::Voters(Default::default()), &mut outbox);
 }
 
 #[test]
@@ -259,7 +252,6 @@ fn in_a_lasting_overload_no_call_waits_for_the_queues_deadline() {
 fn weights_of_large_proposals() -> Vec<usize> {
     let mut fixture = Fixture::with_calls(0, LEADER);
     fixture.config.tuning = Tuning::default();
-    fixture.gateway.note_rules(Rules::NEWEST);
     let acts = std::sync::Arc::new((0..10_000).map(|it| format!("{it:190}")).collect());
     let call = Call::from(ledger::ProposalStep::Propose { acts, seconds: 1 });
     for id in (0..8).map(CallId) {
@@ -270,7 +262,7 @@ fn weights_of_large_proposals() -> Vec<usize> {
     let mut cursor = fixture.gateway.calls.oldest();
     while let Some((origin, pending)) = fixture.gateway.calls.next_from(&mut cursor) {
         if matches!(pending.stage, Stage::Running { .. }) {
-            fixture.hear(origin, Response::Voters(None));
+            fixture.hear(origin, Response::Voters(Default::default()));
         }
     }
     fixture.run_until(fixture.config.tuning.resend_after * 3);
@@ -473,11 +465,10 @@ fn the_gateway_itself_refuses_a_member_the_calls_that_are_for_operators() {
 }
 
 impl Fixture {
-    /// With the usual tuning, under the newest rules.
+    /// With the usual tuning.
     fn usual() -> Self {
         let mut fixture = Self::with_calls(0, LEADER);
         fixture.config.tuning = Tuning::default();
-        fixture.gateway.note_rules(Rules::NEWEST);
         fixture
     }
 
@@ -562,7 +553,7 @@ fn full_disks_ration_the_operators_acts_and_keep_room_for_a_block() {
     let mut count_logged = |action, wait| {
         fixture.outbox.now += wait;
         let call = Call::AdminOp(ledger::AdminOp::new(TransferId(1), action).into());
-        let unused = || vec![Response::AdminOpUnknown(Rules::NEWEST, ArchiveOffset(0))];
+        let unused = || vec![Response::AdminOpUnknown(ArchiveOffset(0))];
         (0..20_000)
             .take_while(|_| fixture.is_logged(Caller::Operator, call.clone(), unused()))
             .count()
@@ -678,7 +669,7 @@ fn full_disks_take_only_a_few_large_proposals_but_every_cancellation() {
     let mut fixture = Fixture::usual();
     fixture.outbox.is_out_of_space = true;
     let mut is_logged = |step: ledger::ProposalStep| {
-        let voters = vec![Response::Voters(Some(Default::default()))];
+        let voters = vec![Response::Voters(Default::default())];
         fixture.is_logged(Caller::Operator, step.into(), voters)
     };
     let acts = std::sync::Arc::<std::collections::BTreeSet<_>>::new(

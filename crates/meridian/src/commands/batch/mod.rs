@@ -6,14 +6,14 @@ mod tally;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use client::{
     BalanceAnswer, Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer, call_each,
 };
-use ledger::{CutoffNumber, Outcome, PaymentStep, StepOutcome};
-use service::{Call, PaymentCall, Reply, RetryReason};
+use ledger::{Outcome, PaymentStep, StepOutcome};
+use service::{PaymentCall, Reply, RetryReason};
 use tempfile::SpooledTempFile;
-use wire::{BATCH_MAX, Problem};
+use wire::BATCH_MAX;
 
 use self::file::{CheckedFile, Row};
 use self::tally::Tally;
@@ -116,10 +116,6 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
     let client =
         if args.dry_run { args.client.client()? } else { args.client.treasury_client()? };
     let mut tally = Tally::new(args.json, args.dry_run);
-    if args.references {
-        let probe = Call::Cutoffs { after: CutoffNumber(u64::MAX), limit: 1 };
-        ensure!(!matches!(client.call(probe).await, Ok(Reply::NotEnabled)), Problem::not_enabled());
-    }
     let mut unpaid = match Unpaid::load(&client, &args.client, &args.word).await {
         Ok(unpaid) => unpaid,
         Err(error) => match as_call_error(error)? {

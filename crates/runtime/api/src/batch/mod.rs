@@ -3,8 +3,8 @@
 //! The module `independent` runs a batch that is not ordered.
 //!
 //! An ordered batch has the same result as if its transfers ran one after another.
-//! Its successive debits of one account form a [`Chain`], which the node decides in one round. From
-//! rules 3, so do its successive plain transfers, whichever accounts they debit.
+//! Its successive debits of one account form a [`Chain`], which the node decides in one round. So
+//! do its successive plain transfers, whichever accounts they debit.
 //!
 //! Invariant: in an ordered batch, a transfer starts only after every earlier transfer has a final
 //! answer, or is before it in the same chain. That holds even if the two share no account, because
@@ -24,7 +24,7 @@ mod stopped;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use ledger::{AccountId, Payment, PaymentStep, Rules};
+use ledger::{AccountId, Payment, PaymentStep};
 use service::{Call, Chain, Finality, PaymentCall, PaymentReply, Reply, RetryReason, Sealed};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -80,7 +80,7 @@ async fn run_in_order(
     last_start: Instant,
 ) -> Vec<Result<Reply, Problem>> {
     let transfers: Vec<_> = items.iter().flatten().copied().collect();
-    let mut schedule = Schedule::new(transfers, session.rules());
+    let mut schedule = Schedule::new(transfers);
     let (sender, mut answers) = mpsc::unbounded_channel();
     let (mut collected, mut may_look_up) = (Vec::new(), true);
     session.submit(schedule.start().into_iter(), &sender);
@@ -127,7 +127,7 @@ fn repeats_a_decision(reply: &Reply) -> bool {
     }
 }
 
-/// The call that makes these transfers. Plain transfers get a call that works under all rules.
+/// The call that makes these transfers.
 fn call_for(steps: impl ExactSizeIterator<Item = PaymentStep> + Clone) -> Call {
     let no_chain = "a step's transfers form a chain";
     if let Some(only) = steps.clone().next().filter(|_| steps.len() == 1) {
@@ -146,7 +146,7 @@ struct Schedule {
     steps: Vec<Step>,
     startable: Vec<usize>,
     running: usize,
-    /// How many later steps may join a step's call, or 0 if none ever may. It falls whenever the node leaves
+    /// How many later steps may join a step's call. It falls whenever the node leaves
     /// some of them out, because those must be offered again, and doubles otherwise.
     joined_max: usize,
 }
@@ -163,7 +163,7 @@ struct Step {
 }
 
 impl Schedule {
-    fn new(transfers: Vec<PaymentStep>, rules: Rules) -> Self {
+    fn new(transfers: Vec<PaymentStep>) -> Self {
         let (mut steps, mut startable) = (Vec::<Step>::new(), Vec::new());
         let mut last_step = HashMap::with_capacity(transfers.len());
         for (index, Payment { id, debit, .. }) in transfers.iter().map(|it| it.payment).enumerate()
@@ -171,14 +171,8 @@ impl Schedule {
             let same_id = last_step.get(&id).copied();
             let earlier = steps.len().checked_sub(1);
             // The transfer extends the step before it, if that debits the same account and lacks its ID.
-            // Until payments are enabled, one of them would get a plain transfer in its call refused too.
             let chain = earlier.filter(|&step| {
-                let first = transfers[steps[step].transfers[0]];
-                let is_alike =
-                    || first.as_transfer().is_some() == transfers[index].as_transfer().is_some();
-                same_id != Some(step)
-                    && first.payment.debit == debit
-                    && (rules >= Rules::PAYMENTS || is_alike())
+                same_id != Some(step) && transfers[steps[step].transfers[0]].payment.debit == debit
             });
             let step = chain.unwrap_or(steps.len());
             if chain.is_none() {
@@ -193,8 +187,7 @@ impl Schedule {
         }
         let replies = vec![Reply::Retry(RetryReason::NotStarted).into(); transfers.len()];
         let transfers = transfers.into_iter().map(Sealed::from).collect();
-        let joined_max = if rules >= Rules::V3 { BATCH_MAX } else { 0 };
-        Self { transfers, replies, steps, startable, running: 0, joined_max }
+        Self { transfers, replies, steps, startable, running: 0, joined_max: BATCH_MAX }
     }
 
     /// In an ordered batch that has no step running, the number of steps that may still start.
@@ -246,9 +239,6 @@ impl Schedule {
 
     /// How many of the following steps form a chain with this one.
     fn steps_that_join(&self, step: usize) -> usize {
-        if self.joined_max == 0 {
-            return 0;
-        }
         let mut ids = HashSet::new();
         let fits = |&step: &usize| {
             let mut plain =
@@ -365,10 +355,10 @@ mod tests {
         Transfer::new(TransferId(id), debit, credit, 1.try_into().unwrap()).unwrap()
     }
 
-    /// An ordered batch under rules 3.
+    /// An ordered batch.
     fn joining(transfers: &[Transfer]) -> Schedule {
         let steps = transfers.iter().copied().map(Into::into).collect();
-        Schedule::new(steps, Rules::V3)
+        Schedule::new(steps)
     }
 
     /// Starts the only call that can, and returns its step and its IDs.
@@ -423,10 +413,9 @@ mod tests {
 
     #[test]
     fn an_ordered_batch_stops_at_every_refusal_that_may_change() {
-        for refusal in [Reply::NeedsApproval("pay".into()), Reply::NotEnabled, Reply::DebitNotOpen]
-        {
+        for refusal in [Reply::NeedsApproval("pay".into()), Reply::DebitNotOpen] {
             let steps = [(1, 5), (2, 6), (3, 7)].map(transfer).map(with_reference);
-            let mut schedule = Schedule::new(steps.into(), Rules::V3);
+            let mut schedule = Schedule::new(steps.into());
             schedule.start();
             schedule.finish(0, refusal.clone());
             assert_eq!(schedule.start(), [], "after {refusal:?}");
@@ -434,19 +423,11 @@ mod tests {
         }
     }
 
-    #[test]
-    fn before_payments_are_enabled_a_plain_transfer_shares_no_call_with_one() {
-        let [plain, other] = [(1, 5), (2, 5)].map(transfer);
-        let steps = vec![plain.into(), with_reference(other)];
-        assert_eq!(Schedule::new(steps.clone(), Rules::V2).start(), [(0, Call::Transfer(plain))]);
-        assert_eq!(Schedule::new(steps, Rules::V3).start()[0].1.step_count(), 2);
-    }
-
     /// If account 50 were opened in between, a later transfer would settle, and a resend the first.
     #[test]
     fn successive_debits_of_an_account_are_forbidden_together() {
         let transfers = [(1, 50), (2, 50), (2, 50), (3, 1)].map(transfer);
-        let mut schedule = Schedule::new(transfers.map(Into::into).into(), Rules::V1);
+        let mut schedule = Schedule::new(transfers.map(Into::into).into());
         schedule.start();
         // Admission control let in only the start of the first chain.
         schedule.finish(0, Reply::Batch(vec![Reply::Forbidden]));

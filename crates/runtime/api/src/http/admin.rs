@@ -87,9 +87,9 @@ pub(super) async fn make_change(session: Caller, request: Request) -> Response {
 /// `suspend` and `reinstate` take `member`, and the other actions take `account`. `set_limit` also
 /// takes `overdraft_limit`, and `fund` also takes `amount`. No money moves in or out of a blocked
 /// account, or of a suspended member's accounts. Only an account with a balance of zero can be
-/// closed, and closing is permanent. From rules 3, `withdraw` takes `amount` of an account's
+/// closed, and closing is permanent. `withdraw` takes `amount` of an account's
 /// available funds to the issuer, and `set_quota` lets `member` open `quota` accounts by itself,
-/// for all time. From rules 4, `two_person_on` and `two_person_off` switch the two-person rule, and
+/// for all time. `two_person_on` and `two_person_off` switch the two-person rule, and
 /// take no field.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -45,10 +45,10 @@ pub(super) async fn accounts(session: Caller, member: Segment, uri: Uri) -> Resp
 #[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct DeclinesParameters {
-    /// From rules 3: return only what has this time or a later one. Write + as %2B.
+    /// Return only what has this time or a later one. Write + as %2B.
     #[schemars(with = "Option<Time>")]
     from: Option<String>,
-    /// From rules 3: return only what has an earlier time.
+    /// Return only what has an earlier time.
     #[schemars(with = "Option<Time>")]
     to: Option<String>,
     /// The previous page's `next`.

@@ -148,7 +148,7 @@ struct PostingJson {
     reference: Option<String>,
     return_id: Option<String>,
     code: Option<String>,
-    /// Present and true in a feed, if an operator did this in a member's name. From rules 4.
+    /// Present and true in a feed, if an operator did this in a member's name.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     by_operator: bool,
 }
@@ -185,7 +185,7 @@ struct NoticeJson {
     account: AccountNumber,
     /// The first leg's. For a declined post, the post's.
     amount: Amount,
-    /// Present and true in a feed, if an operator did this in a member's name. From rules 4.
+    /// Present and true in a feed, if an operator did this in a member's name.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     by_operator: bool,
     code: Option<String>,

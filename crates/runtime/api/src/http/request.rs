@@ -96,7 +96,7 @@ pub(super) struct TransferFields<'a> {
     /// Minor units, from 1 to 2^63 - 1.
     #[schemars(with = "Amount")]
     amount: Field<'a>,
-    /// From rules 3, like the fields below. What it is for. Both parties see it on every posting
+    /// What it is for. Both parties see it on every posting
     /// and notice. It is stored permanently, so it must hold no personal data.
     #[schemars(with = "Option<String>", pattern("^[ -~]{1,35}$"))]
     reference: Field<'a>,

@@ -36,7 +36,7 @@ pub struct TransferResult {
     /// body_too_slow, wrong_checksum, not_started, disk_full, clocks_in_doubt, debit_paused, credit_paused. Invalid: invalid_ledger, invalid_parameter,
     /// malformed_json, missing_field, not_a_string, invalid_id, invalid_account, invalid_amount,
     /// same_account, batch_too_large, body_too_large, incomplete_body, wrong_content_type,
-    /// not_enabled, bad_reference, bad_legs, bad_time, bad_code, unknown_transfer, not_held,
+    /// bad_reference, bad_legs, bad_time, bad_code, unknown_transfer, not_held,
     /// not_settled, exceeds_hold, exceeds_original, too_many_returns.
     pub reason: Option<&'static str>,
     /// An explanation for people. It is absent with a stored outcome.

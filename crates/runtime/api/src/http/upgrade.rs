@@ -49,10 +49,6 @@ pub(super) async fn upgrade(
     let (started, mut view) = (Instant::now(), status(session.clone()).await?);
     let before = view.rules;
     if before < Some(wanted) {
-        // Earlier rules would let a funding that is under way take effect after its retry was told of a conflict.
-        if rules < Rules::OVERSIGHT {
-            return Err(refused(format!("switch to rules {} instead", Rules::NEWEST.get())).into());
-        }
         view.obstacle_to_rules(wanted).map_or(Ok(()), |why| Err(refused(why)))?;
         backend.upgrade(Upgrade { rules, attribution: Some(session.attribution()) });
     }

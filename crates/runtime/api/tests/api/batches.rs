@@ -180,7 +180,8 @@ async fn a_rate_limit_lets_in_the_start_of_an_ordered_payroll_and_nothing_after_
 async fn what_depends_on_a_retry_is_not_started() {
     let world = World::start();
     world.nodes[0].behave(Behaviour::Refuse(RetryReason::NoQuorum));
-    let transfers = [order(1, 1, 2, 5), order(2, 2, 3, 5), order(3, 3, 4, 5), order(4, 5, 6, 5)];
+    // A repeated ID cannot join the first chain.
+    let transfers = [order(1, 1, 2, 5), order(1, 2, 3, 5), order(3, 3, 4, 5), order(4, 5, 6, 5)];
     assert_eq!(
         submit(&world, &transfers).await,
         ["no_quorum", "not_started", "not_started", "not_started"]

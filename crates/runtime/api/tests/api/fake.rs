@@ -406,9 +406,11 @@ impl Book {
     fn answer(&mut self, caller: Caller, call: Call) -> Reply {
         match call {
             Call::Transfer(transfer) => self.transfer(caller, transfer),
-            Call::Chain(chain) => Reply::Batch(
-                chain.transfers().iter().map(|&it| self.transfer(caller, it)).collect(),
-            ),
+            // A node may end a chain before any further account, and this one always does.
+            Call::Chain(chain) => {
+                let runs = chain.transfers().chunk_by(|one, next| one.debit == next.debit);
+                Reply::Batch(runs.take(1).flatten().map(|&it| self.transfer(caller, it)).collect())
+            }
             Call::Balance(_) | Call::Lookup(_) if self.refuses_reads => {
                 Reply::Retry(RetryReason::Overloaded)
             }

@@ -1,6 +1,6 @@
 use ledger::{
     Advance, ArchiveBatch, ArchiveOffset, CallRef, Command, Entry, Epoch, Executor, Partition,
-    Placement, Request, Rules, Timestamp, Transfer, TransferId,
+    Placement, Request, Timestamp, Transfer, TransferId,
 };
 use replication::{Location, LogId, Replicator, Site, Start, Topology};
 
@@ -94,8 +94,7 @@ impl Stage {
             me: ME,
             ledger_id: 1,
             placement: placement(),
-            first_rules: Rules::V1,
-            begins_with_two_person: None,
+            begins_with_two_person: false,
             tuning: tuning.clone(),
         };
         let in_turn = |chores: Vec<_>| chores.into_iter().map(crate::Chore::run).collect();

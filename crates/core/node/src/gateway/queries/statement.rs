@@ -132,8 +132,7 @@ mod tests {
                 me: NodeId(1),
                 ledger_id,
                 placement,
-                first_rules: ledger::Rules::NEWEST,
-                begins_with_two_person: None,
+                begins_with_two_person: false,
                 tuning: Default::default(),
             };
             let query = StatementQuery {

@@ -453,13 +453,7 @@ public final class Client implements AutoCloseable {
 
   private Stream<StatementPage> statement(Wire.StatementQuery.Builder query) {
     Function<Wire.Reply, StatementPage> decode =
-        reply -> {
-          if (query.hasToUnixMs() && !reply.getStatement().hasIsFinal()) {
-            throw new MeridianException.Refused(
-                "not_enabled", "this node's release has no statements by time");
-          }
-          return Codec.statementPage(reply.getStatement());
-        };
+        reply -> Codec.statementPage(reply.getStatement());
     return pages(
             cursor -> Wire.Call.newBuilder().setStatement(query.setCursor(cursor)),
             KindCase.STATEMENT,

@@ -23,7 +23,7 @@ public sealed interface Outcome extends PaymentOutcome {
    * {@link Unknown} instead. Keep the ID when you correct the transfer.
    *
    * <p>The cause can pass if the reason is {@code debit_not_open}, {@code batch_stopped}, {@code
-   * not_enabled}, {@code unknown_transfer} or {@code not_settled}. An attempt from before a restart
+   * unknown_transfer} or {@code not_settled}. An attempt from before a restart
    * would then take effect, so keep the ID, or the return's ID.
    */
   record Rejected(String reason, String message) implements Outcome {}

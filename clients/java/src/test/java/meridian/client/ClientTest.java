@@ -410,9 +410,9 @@ class ClientTest {
   }
 
   @Test
-  void aPaymentThatIsNotEnabledStopsTheLaterPartsOfAnOrderedBatch() {
+  void anInvalidThatMayChangeStopsTheLaterPartsOfAnOrderedBatch() {
     var firstPart = reply("batch {" + "replies {settled {}} ".repeat(999) + "}").toBuilder();
-    firstPart.getBatchBuilder().addReplies(reply("invalid {reason: 'not_enabled'}"));
+    firstPart.getBatchBuilder().addReplies(reply("invalid {reason: 'not_settled'}"));
     home.says(
         firstPart.build(), reply("unknown_transfer {reason: 'funding_id'}"), reply("conflict {}"));
     other.script = home.script;
