@@ -83,9 +83,8 @@ fn leave_out_the_tests_own_acts(now: &mut Value, then: &Value, own_acts: &[&str]
     for (place, entry) in added.iter().enumerate().skip(1) {
         let is_repeat = added[..place].iter().any(|earlier| earlier["what"] == entry["what"]);
         let is_own = own_acts.contains(&entry["action"].as_str().unwrap());
-        // Earlier rules could not record a change of the policy, which a restore brings along.
-        let is_late =
-            !had_rules_4 && entry["action"] == "set_rate_limit" && own_acts.contains(&"restore");
+        // What earlier rules could not record is recorded now, if the policy or the cluster file shows it.
+        let is_late = !had_rules_4 && entry["asked_at"].as_str() < added[0]["asked_at"].as_str();
         assert!((is_own || is_late) && !is_repeat, "{added:?}");
     }
     if let Some(last) = added.last() {
