@@ -78,6 +78,9 @@ fn expect_the_frozen_answers(dir: &TestDir, node: &str, own_acts: &[&str]) {
 fn leave_out_the_tests_own_acts(now: &mut Value, then: &Value, own_acts: &[&str]) {
     let frozen = then["entries"].as_array().unwrap();
     let added = now["entries"].as_array_mut().unwrap().split_off(frozen.len());
+    if added.is_empty() {
+        return assert_eq!(frozen.len(), service::AUDIT_PAGE_MAX as usize, "the switch is missing");
+    }
     let had_rules_4 = frozen.last().is_some_and(|entry| entry["recorded_at"].is_string());
     assert_eq!([&added[0]["action"], &added[0]["operator"]], ["upgrade", "meridian"], "{added:?}");
     for (place, entry) in added.iter().enumerate().skip(1) {
@@ -193,7 +196,7 @@ fn a_site_can_be_recovered_from_data_on_which_this_release_has_never_run() {
         dir.succeed("lab start a --dir .");
         dir.succeed("evict b --undo --cluster lab.json");
         dir.succeed("lab up --dir .");
-        expect_the_frozen_answers(&dir, "a1", &["recover", "end_eviction"]);
+        expect_the_frozen_answers(&dir, "a1", &["recover", "confirm_all_blocks", "end_eviction"]);
     }
 }
 
@@ -210,7 +213,7 @@ fn a_backup_is_restored_whole_and_its_directory_takes_the_next() {
             dir.succeed(&format!("{restore} --any-signer"));
         }
         leave_out_the_notes_of_the_last_backup(&dir);
-        expect_the_frozen_answers(&dir, "a1", &["restore", "revoke"]);
+        expect_the_frozen_answers(&dir, "a1", &["restore", "confirm_all_blocks", "revoke"]);
         expect_a_new_transfer_to_settle(&dir, "a1");
         let taken = dir.succeed("backup take --to backups --cluster lab.json");
         assert_eq!(taken["builds_on"], if is_signed { json!([1, 2]) } else { json!([]) });
