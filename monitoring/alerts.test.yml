@@ -401,6 +401,66 @@ tests:
       - eval_time: 32m
         alertname: MeridianBackupMissed
 
+  - name: a standby is behind once no node has heard of a recent cut, which hides the alerts of its machines
+    interval: 1m
+    input_series:
+      - series: 'meridian_standby_lag_seconds{node="a1"}'
+        values: +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf
+      - series: 'meridian_standby_lag_seconds{node="b1"}'
+        values: 0.3x14 60x14
+      - series: 'meridian_standby_machine_lag_seconds{node="b1", machine="a1"}'
+        values: 0.3x14 60x14
+      - series: 'meridian_standby_machine_lag_seconds{node="b1", machine="a2"}'
+        values: 90x29
+    alert_rule_test:
+      - eval_time: 14m
+        alertname: MeridianStandbyBehind
+      - eval_time: 14m
+        alertname: MeridianStandbyMachineBehind
+        exp_alerts:
+          - exp_labels: {severity: ticket, machine: a2}
+            exp_annotations:
+              summary: The standby's machine a2 is over 5 s behind, and another is not.
+              runbook: docs/runbook.md#meridianstandbymachinebehind
+      - eval_time: 17m
+        alertname: MeridianStandbyBehind
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The standby is over 5 s behind, so the loss of this region would lose more than that.
+              runbook: docs/runbook.md#meridianstandbybehind
+      - eval_time: 28m
+        alertname: MeridianStandbyMachineBehind
+
+  - name: a standby's machine that has stopped, or whose certificate ends, alerts once for all nodes
+    interval: 1m
+    input_series:
+      - series: 'meridian_standby_stopped{node="a1", machine="b2"}'
+        values: 0x2 1x9
+      - series: 'meridian_standby_stopped{node="b1", machine="b2"}'
+        values: 0x2 1x9
+      - series: 'meridian_standby_certificate_expiry_seconds{node="a1", machine="b2"}'
+        values: 5000000x12
+      - series: 'meridian_standby_certificate_expiry_seconds{node="a1", machine="b3"}'
+        values: 9000000x12
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: MeridianStandbyStopped
+      - eval_time: 3m
+        alertname: MeridianStandbyStopped
+        exp_alerts:
+          - exp_labels: {severity: page, machine: b2}
+            exp_annotations:
+              summary: The standby's machine b2 has found the ledger's history wrong, and has stopped.
+              runbook: docs/runbook.md#meridianstandbystopped
+      - eval_time: 6m
+        alertname: MeridianStandbyCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket, machine: b2}
+            exp_annotations:
+              summary: A certificate of the standby's machine b2 ends within 60 days.
+              runbook: docs/runbook.md#meridianstandbycertificateexpiring
+
   - name: the duty cutoff is missed once it is overdue at every node, and until one has seen another
     interval: 1m
     input_series:

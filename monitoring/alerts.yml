@@ -239,6 +239,37 @@ groups:
           summary: The certificate of {{ $labels.node }} ends within 14 days, and the node is then shut out.
           runbook: docs/runbook.md#meridiancertificateexpiring
 
+      - alert: MeridianStandbyBehind
+        expr: min(meridian_standby_lag_seconds) > 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The standby is over 5 s behind, so the loss of this region would lose more than that.
+          runbook: docs/runbook.md#meridianstandbybehind
+
+      - alert: MeridianStandbyMachineBehind
+        expr: min by (machine) (meridian_standby_machine_lag_seconds) > 5 unless on () min(meridian_standby_lag_seconds) > 5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The standby's machine {{ $labels.machine }} is over 5 s behind, and another is not.
+          runbook: docs/runbook.md#meridianstandbymachinebehind
+
+      - alert: MeridianStandbyStopped
+        expr: max by (machine) (meridian_standby_stopped) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The standby's machine {{ $labels.machine }} has found the ledger's history wrong, and has stopped.
+          runbook: docs/runbook.md#meridianstandbystopped
+
+      - alert: MeridianStandbyCertificateExpiring
+        expr: max by (machine) (meridian_standby_certificate_expiry_seconds) - time() < 60 * 86400
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A certificate of the standby's machine {{ $labels.machine }} ends within 60 days.
+          runbook: docs/runbook.md#meridianstandbycertificateexpiring
+
       - alert: MeridianBackupMissed
         expr: time() - max(meridian_last_duty_seconds{duty="backup"}) > 26 * 3600
         for: 15m

@@ -29,6 +29,8 @@ pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, config:
     let rules = views.iter().filter_map(|view| view.rules).max();
     let lost_ledger = views.iter().filter_map(|view| view.lost_ledger).max();
     let recoveries = views.iter().flat_map(|view| view.recoveries.clone()).collect();
+    let standbys = views.iter().filter_map(|view| view.standby.clone());
+    let standby = standbys.max_by_key(|standby| (standby.id, standby.lag_ms().map(Reverse)));
     let lines = views.iter().flat_map(|view| &view.waiting_for);
     let stuck_logs = Vec::from_iter(lines.filter(|it| it.contains(Status::STUCK_LOG)).cloned());
     // A node knows only the members of its own partitions, and one that is behind names too many.
@@ -41,7 +43,7 @@ pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, config:
     let mut best = best.unwrap_or_else(|| nobody_answers(cluster, errors));
     best.waiting_for.retain(|it| !stuck_logs.contains(it));
     best.waiting_for.extend(stuck_logs);
-    Ok(Status { rules, lost_ledger, unconfirmed, recoveries, ..best })
+    Ok(Status { rules, lost_ledger, unconfirmed, recoveries, standby, ..best })
 }
 
 /// Returns the views of all nodes that answer promptly, the best-informed first.
@@ -136,6 +138,7 @@ fn nobody_answers(cluster: &Cluster, errors: Vec<AttemptError>) -> Status {
         out_of_space: false,
         lost_ledger: None,
         unconfirmed: Default::default(),
+        standby: None,
         holds: Default::default(),
         rules: None,
         waiting_for: cluster.data_nodes().zip(errors).map(awaited).collect(),
@@ -171,6 +174,7 @@ mod tests {
                 out_of_space: false,
                 lost_ledger: None,
                 unconfirmed: Default::default(),
+                standby: None,
                 holds: Default::default(),
                 rules: None,
                 waiting_for: Vec::new(),

@@ -101,7 +101,7 @@ impl Answers {
         (json!({ "amendment": amendment, "saved_at": saved_at, "unreached": unreached }), text)
     }
 
-    fn describe_failures(&self) -> String {
+    pub fn describe_failures(&self) -> String {
         self.unheard.iter().map(|(name, why)| format!("  {name}: {why}\n")).collect()
     }
 }

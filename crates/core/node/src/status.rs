@@ -171,6 +171,7 @@ pub(crate) fn status(
         out_of_space: false,
         lost_ledger: None,
         unconfirmed: Default::default(),
+        standby: None,
         holds: Default::default(),
         rules: None,
         nodes: nodes.collect(),

@@ -47,8 +47,8 @@ pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage,
 pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResult};
 pub use roles::{Role, Roles};
 pub use standby::{
-    PartitionPosition, STANDBY_LAG_MAX_MS, StandbyPosition, StandbyReport, StandbyStop,
-    standby_operator,
+    PartitionPosition, STANDBY_LAG_MAX_MS, StandbyMachine, StandbyPosition, StandbyReport,
+    StandbyStatus, StandbyStop, standby_operator,
 };
 pub use status::{
     CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, OpenHolds, PartitionStatus,

@@ -29,6 +29,8 @@ pub struct StandbyReport {
     pub stopped: Option<StandbyStop>,
     /// The number under which this node gave it the last policy that it has fsynced.
     pub saved_policy: Option<u32>,
+    /// When the first of its certificates expires, in Unix seconds.
+    pub expires: Option<i64>,
 }
 
 /// The end of one stable epoch.
@@ -69,5 +71,53 @@ impl fmt::Display for StandbyStop {
             Self::OtherHistory => "the ledger's history does not continue its own",
             Self::Unsound => "the ledger's later records do not add up",
         })
+    }
+}
+
+/// What one of the ledger's nodes has heard of the standby since it started.
+#[derive(Clone, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
+pub struct StandbyStatus {
+    #[schemars(with = "String")]
+    pub id: Uuid,
+    /// Whether it followed an earlier ledger, and so does not follow this one.
+    pub is_obsolete: bool,
+    pub machines: Vec<StandbyMachine>,
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
+pub struct StandbyMachine {
+    pub name: String,
+    /// The age of its newest cut, if it has one.
+    pub lag_ms: Option<u64>,
+    pub stopped: Option<StandbyStop>,
+    /// When the first of its certificates expires, in Unix seconds.
+    pub expires: Option<i64>,
+}
+
+impl StandbyStatus {
+    /// How much a promotion would lose now, if that is known.
+    pub fn lag_ms(&self) -> Option<u64> {
+        self.machines.iter().filter_map(|machine| machine.lag_ms).min()
+    }
+
+    pub fn warnings(&self) -> Vec<String> {
+        if self.is_obsolete {
+            return vec![
+                "this ledger has no standby yet; set one up, or run `meridian standby remove`"
+                    .into(),
+            ];
+        } else if self.machines.is_empty() {
+            return vec!["no machine of the standby reports; see docs/standby.md".into()];
+        }
+        let warning = |StandbyMachine { name, lag_ms, stopped, .. }: &StandbyMachine| {
+            let state = match (stopped, lag_ms) {
+                (Some(stop), _) => format!("has stopped, because {stop}"),
+                (None, None) => "has no cut yet".into(),
+                (None, Some(..STANDBY_LAG_MAX_MS)) => return None,
+                (None, Some(lag_ms)) => format!("is {} s behind", lag_ms / 1000),
+            };
+            Some(format!("{name} of the standby {state}"))
+        };
+        self.machines.iter().filter_map(warning).collect()
     }
 }

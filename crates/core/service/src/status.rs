@@ -53,6 +53,9 @@ pub struct Status {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schemars(with = "BTreeMap<String, String>")]
     pub recoveries: BTreeMap<uuid::Uuid, uuid::Uuid>,
+    /// The standby in a far region, unless the ledger has none. The witness does not hear from it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<crate::StandbyStatus>,
     /// What must happen before service is normal again, as text for an operator.
     pub waiting_for: Vec<String>,
     pub nodes: Vec<NodeStatus>,

@@ -142,7 +142,7 @@ fn private_directory(path: &Path) -> Result<TempDir> {
     create().with_context(|| format!("cannot write to {}", parent.display()))
 }
 
-/// Checks that the machine is either unused or already set up as this same node.
+/// Checks that the machine is either unused or already set up as this same node, or as its forerunner.
 fn check_unused_or_same_node(
     opened @ Opened { cluster, node, .. }: &Opened,
     files: &Path,
@@ -152,6 +152,11 @@ fn check_unused_or_same_node(
         let present = Cluster::load(&files.join(CLUSTER_FILE))?;
         let installed =
             present.nodes.iter().find(|node| node.key.exists()).map_or("part", |node| &node.name);
+        // After a planned move the old machines become the standby, and keep their archives.
+        let continued = cluster.follows.as_ref().and_then(|follows| follows.ledger.continues);
+        if continued == Some(present.id) && installed == node.name {
+            return Ok(());
+        }
         ensure!(
             present.id == cluster.id && installed == node.name,
             "this machine is {installed} of cluster {}, and the bundle is for {} of cluster {}. \

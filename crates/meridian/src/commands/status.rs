@@ -53,6 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         status.nodes.iter().flat_map(|it| [it.clock_warning(), it.space_warning()]).flatten();
     let histories = status.nodes.iter().filter_map(|it| Some((&it.name, it.history.as_ref()?)));
     let warnings = warnings.chain(histories.flat_map(|(name, history)| history.warnings(name)));
+    let warnings = warnings.chain(status.standby.iter().flat_map(|standby| standby.warnings()));
     lines.extend(warnings.map(|warning| format!("  warning: {warning}")));
     lines.extend(expiry_warnings(&survey));
     if answered {
@@ -61,6 +62,10 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         lines.push(format!("\nAs seen by {}.", status.seen_by));
         lines.extend(space_line(&status));
         lines.extend(history_line(&status));
+        let lag_ms = status.standby.as_ref().and_then(|standby| standby.lag_ms());
+        lines.extend(
+            lag_ms.map(|lag_ms| format!("The standby is {:.1} s behind.", lag_ms as f64 / 1e3)),
+        );
         lines.extend(status.rules.map(|rules| rules_line(&status, rules)));
     }
     Ok(Report::new(&status, lines.join("\n")).answer(answered))

@@ -45,6 +45,7 @@ mod scale;
 mod sentinel;
 mod slow_links;
 mod standby;
+mod standby_by_shell;
 mod successors;
 mod supersession;
 mod unpaid;

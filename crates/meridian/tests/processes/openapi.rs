@@ -36,7 +36,7 @@ pub fn lab_with_examples() -> (TestDir, Document) {
             status = document.send(&operator, &example).status;
             status != 503
         });
-        let is_for_the_standby = example.path == "/v1/standby/reports";
+        let is_for_the_standby = example.path.starts_with("/v1/standby/");
         assert_eq!(status, if is_for_the_standby { 403 } else { 200 }, "{example:?}");
     }
     (dir, document)

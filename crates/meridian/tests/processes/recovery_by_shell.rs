@@ -61,7 +61,7 @@ fail after
 "#;
 
 /// Seven machines, each in a directory of its own, and the operator's files in `prod`.
-struct Installation(TestDir);
+pub struct Installation(pub TestDir);
 
 impl Installation {
     /// Installs a cluster in which account 1 opened with 1,000. Site A then holds the grant,
@@ -76,7 +76,7 @@ impl Installation {
     }
 
     /// Account 1 has 1,000, and both sites serve.
-    fn serving() -> Self {
+    pub fn serving() -> Self {
         let this = Self(TestDir::new());
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
         let [a, b] = [1, 4]
@@ -98,7 +98,11 @@ impl Installation {
     }
 
     fn install(&self, name: &str) {
-        self.0.succeed(&format!("install prod/bundles/{name}.tar --root {name}"));
+        self.install_from(&format!("prod/bundles/{name}.tar"), name);
+    }
+
+    pub fn install_from(&self, bundle: &str, name: &str) {
+        self.0.succeed(&format!("install {bundle} --root {name}"));
         for (file, script) in [("systemctl", SYSTEMCTL), ("ssh", SSH)] {
             let (draft, file) = (self.path(name, "draft"), self.path(name, file));
             fs::write(&draft, script.replace("PROGRAM", env!("CARGO_BIN_EXE_meridian"))).unwrap();
@@ -145,11 +149,11 @@ impl Installation {
         assert_eq!(self.succeed("verify --wait 60")["verdict"], "sound");
     }
 
-    fn path(&self, machine: &str, file: &str) -> PathBuf {
+    pub fn path(&self, machine: &str, file: &str) -> PathBuf {
         self.0.path().join(machine).join(file)
     }
 
-    fn systemctl(&self, action: &str, machines: &[&str]) {
+    pub fn systemctl(&self, action: &str, machines: &[&str]) {
         for machine in machines {
             let _ = Command::new("sh")
                 .args(["systemctl", action])

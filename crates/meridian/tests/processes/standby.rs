@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use service::Caller;
 
 use crate::backups::{ELSEWHERE, TAKE, three_banks};
-use crate::harness::{TestDir, https, member, until};
+use crate::harness::{TestDir, https, https_once, member, until};
 use crate::recovery::contents;
 
 const NEAR: &str = "--cluster lab.json";
@@ -17,6 +17,13 @@ const FOLLOWERS: [&str; 3] = ["a1", "a2", "a3"];
 
 fn id(number: u64) -> String {
     format!("00000000-0000-4000-8000-{number:012}")
+}
+
+/// Does at one node what a planned move does first.
+fn close(dir: &TestDir, turn: u32) -> (u16, Value) {
+    let closure =
+        json!({ "closure": { "ledger": dir.cluster().id, "turn": turn, "is_final": false } });
+    https(&dir.cluster(), Caller::Operator, "b3", "POST /v1/policy", &closure).unwrap()
 }
 
 /// Member 7 has 100 in account 1, and member 8 has account 2.
@@ -111,6 +118,9 @@ fn a_promoted_standby_has_the_answers_the_open_holds_and_the_policy() {
     until(|| count(NEAR, "revoke") == 2);
     regions.catch_up();
     let audited = audit(NEAR);
+
+    let heard = || dir.succeed(&format!("status {NEAR}"))["standby"]["machines"].clone();
+    until(|| heard()[2]["lag_ms"].is_u64());
 
     dir.succeed("lab kill standby --dir .");
     assert_eq!(dir.spawn(&format!("standby status {FAR}")).finish().0, Some(1));
@@ -234,6 +244,31 @@ fn a_standby_whose_ledger_is_restored_stops_and_keeps_its_data() {
 }
 
 #[test]
+fn a_planned_move_that_fails_leaves_the_ledger_serving() {
+    let regions = Regions::new();
+    let (dir, planned) = (&regions.0, PROMOTE.replace("--stopped a,b", "--planned"));
+    let mode = || dir.succeed(&format!("status {NEAR}"))["mode"].clone();
+    regions.pay(NEAR, 1);
+    dir.succeed("lab kill b2 --dir .");
+    dir.refuse(&planned, "needs every data node");
+    dir.succeed("lab start b2 --dir .");
+    until(|| mode() == "normal");
+
+    // Only the preparation reads those records again.
+    regions.catch_up();
+    FOLLOWERS.into_iter().for_each(|name| regions.damage(name));
+    dir.refuse(&planned, "called off");
+    regions.pay(NEAR, 2);
+
+    assert_eq!(close(dir, 3).0, 200);
+    let read = https_once(&dir.cluster(), member(7), "b3", "GET /v1/accounts/1", "");
+    assert_eq!(read.unwrap().0, 503);
+    until(|| mode() == "unavailable");
+    dir.succeed(&format!("standby reopen {NEAR}"));
+    regions.pay(NEAR, 3);
+}
+
+#[test]
 fn a_standby_that_is_given_up_stops() {
     let regions = Regions::new();
     let dir = &regions.0;
@@ -241,8 +276,8 @@ fn a_standby_that_is_given_up_stops() {
     dir.refuse(&format!("standby status {NEAR}"), "not a standby's");
     dir.succeed(&format!("standby remove {NEAR}"));
     regions.await_stop("given it up");
-    let policy = https(&dir.cluster(), Caller::Operator, "b3", "GET /v1/policy", &Value::Null);
-    assert_ne!(policy.unwrap().1["standby"], Value::Null);
+    assert_eq!(dir.succeed(&format!("status {NEAR}"))["standby"], Value::Null);
+    assert_eq!(close(dir, 1).0, 409, "there is nothing to move to");
     dir.succeed("lab kill standby --dir .");
     dir.succeed("lab kill all --dir .");
     dir.succeed("lab start all --dir .");

@@ -11,7 +11,7 @@ use config::{Policy, PolicyFile};
 use ledger::{CutTag, Epoch, PartitionId, StandbyCut};
 use schemars::JsonSchema;
 use serde::Serialize;
-use service::StandbyReport;
+use service::{Mode, StandbyMachine, StandbyReport, StandbyStatus, Status};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use uuid::Uuid;
@@ -128,6 +128,39 @@ impl StandbyLink {
         });
         let cuts = timeout(BETWEEN_CUTS, reached).await.ok()?.ok()?;
         cuts.get(&partition)?.iter().rfind(|part| part.state.epoch() == epoch).cloned()
+    }
+
+    /// Whether the node may give no answer, because the ledger is moving to its standby or has moved.
+    pub fn is_closed(&self, policy: &Policy) -> bool {
+        policy.closure_of(self.ledger).is_closed()
+    }
+
+    pub fn add_to(&self, status: &mut Status, policy: &Policy) {
+        let closure = policy.closure_of(self.ledger);
+        if closure.is_closed() {
+            status.mode = Mode::Unavailable;
+            status.waiting_for.push(match closure.is_final {
+                true => "an operator to stop these machines, because the ledger has moved to its standby".into(),
+                false => "`meridian standby promote --planned` to finish, or for `meridian standby reopen`".into(),
+            });
+        }
+        let now_ms = telemetry::unix_time().as_millis() as u64;
+        let describe = |report: &StandbyReport| StandbyMachine {
+            name: report.machine.clone(),
+            lag_ms: report.position.as_ref().map(|position| now_ms.saturating_sub(position.time.0)),
+            stopped: report.stopped,
+            expires: report.expires,
+        };
+        let is_witness =
+            status.nodes.iter().any(|node| node.name == status.seen_by && node.site == "witness");
+        status.standby =
+            policy.standby.filter(|known| !known.is_given_up && !is_witness).map(|known| {
+                let machines = self.machines.borrow();
+                let reports = machines.values().map(|machine| &machine.report);
+                let machines =
+                    reports.filter(|report| report.standby == known.id).map(describe).collect();
+                StandbyStatus { id: known.id, is_obsolete: known.of != self.ledger, machines }
+            });
     }
 
     /// Takes a machine's report. `policy` is `None` if the caller may not be shown it.

@@ -6,6 +6,7 @@ import { request } from "./request.js";
 
 const ENTRIES_SHOWN = 50;
 const HOUR_MS = 3_600_000;
+const STANDBY_LAG_MAX_MS = 5_000;
 
 const unread = (node) => note(`${node} has not been able to read the audit log yet.`);
 
@@ -88,6 +89,14 @@ function ofProposal(it) {
   );
 }
 
+function standbyState({ is_obsolete, machines }) {
+  if (is_obsolete) return badge("none for this ledger", "warn");
+  if (machines.some((machine) => machine.stopped)) return badge("stopped by a failed check", "bad");
+  const lagMs = Math.min(...machines.map((machine) => machine.lag_ms ?? Infinity));
+  if (lagMs === Infinity) return badge("no cut reported", "bad");
+  return [lagMs >= STANDBY_LAG_MAX_MS && [badge("behind", "bad"), " "], `${(lagMs / 1000).toFixed(1)} s behind`];
+}
+
 /** A duty is overdue when its alert in monitoring/alerts.yml says so. */
 export function showDuties({ duties, now_ms, status }) {
   if (!duties) return show("duties", unread(status.seen_by));
@@ -103,6 +112,7 @@ export function showDuties({ duties, now_ms, status }) {
       "Backup checked": [failed(duties.backup_check_failed), last(duties.backup_check_ms, Infinity)],
       "Cut-off taken": last(duties.cutoff_ms, 26),
       "Verification finished": [failed(duties.verify_failed), last(duties.verify_ms, 8 * 24)],
+      ...(status.standby && { Standby: standbyState(status.standby) }),
     }),
   );
 }

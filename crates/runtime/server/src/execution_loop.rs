@@ -33,6 +33,9 @@ pub(crate) struct ExecutionLoop {
     peers: Peers,
     /// While this is set, the node answers nothing but its status.
     superseded: Option<Superseded>,
+    /// While this is set, it answers only its status and notes for the audit log. It is read after a turn's inputs
+    /// have been taken, so a cut that is asked for after the closure has all that any answer has shown.
+    is_closed: bool,
     /// The policy against which the pending calls were last checked.
     enforced: Arc<Policy>,
     /// What the API was last told.
@@ -64,6 +67,7 @@ impl ExecutionLoop {
             standby,
             peers,
             superseded: None,
+            is_closed: false,
             enforced: Arc::default(),
             full_queues: FullQueues::default(),
             work: Vec::new(),
@@ -90,6 +94,7 @@ impl ExecutionLoop {
         }
         let now = self.started.elapsed();
         self.superseded = self.peers.0.supersession.known();
+        self.is_closed = self.standby.is_closed(&self.peers.0.gossip.policy());
         let has_input = !work.is_empty();
         work.drain(..).for_each(|work| self.take(work, now));
         self.work = work;
@@ -136,7 +141,8 @@ impl ExecutionLoop {
             if policy.is_revoked(responder.serial()) {
                 continue;
             }
-            if self.superseded.is_some() && call != Call::Status {
+            let is_closed_to_it = self.is_closed && !matches!(call, Call::Note(_));
+            if (self.superseded.is_some() || is_closed_to_it) && call != Call::Status {
                 responder.send(Reply::Retry(RetryReason::NoQuorum));
                 continue;
             }
@@ -209,9 +215,12 @@ impl ExecutionLoop {
                         self.peers.0.contact.add_to(&mut status);
                         status.waiting_for.extend(telemetry::stuck_log(&status.seen_by));
                         status.recoveries.clone_from(&self.peers.0.gossip.recoveries);
+                        self.standby.add_to(&mut status, &self.peers.0.gossip.policy());
                         self.superseded.iter().for_each(|it| it.add_to(&mut status));
                         reply = Reply::Status(status).into();
-                    } else if self.superseded.is_some() {
+                    } else if self.superseded.is_some()
+                        || self.is_closed && !matches!(reply.unchecked(), Reply::Noted)
+                    {
                         reply = Reply::Retry(RetryReason::OutcomeUnknown).into();
                     }
                     replies.push((self.responders.remove(slot_of(id)), reply));

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use prometheus::{GaugeVec, Opts, Registry, TextEncoder};
-use service::{Mode, NodeStatus, RetryReason, Status};
+use service::{Mode, NodeStatus, RetryReason, StandbyStatus, Status};
 
 use crate::calls::COUNTS;
 
@@ -47,6 +47,7 @@ pub fn metrics(status: Option<&Status>, business: Option<&Business>) -> String {
         gauges.of_peers(status);
         gauges.of_partitions(status);
         gauges.of_history(status);
+        status.standby.iter().for_each(|standby| gauges.of_standby(standby));
     }
     let of_members = business.map_or_else(Vec::new, |business| {
         gauges.of_business(business);
@@ -236,6 +237,28 @@ impl Gauges {
             ("objects_lost", "Those of them that no store has.", history.objects.lost),
         ] {
             self.one(name, help, value as f64);
+        }
+    }
+
+    fn of_standby(&self, standby: &StandbyStatus) {
+        let seconds =
+            |lag_ms: Option<u64>| lag_ms.map_or(f64::INFINITY, |lag_ms| lag_ms as f64 / 1e3);
+        let help = "The age of the standby's newest cut, or +Inf if this node knows of none.";
+        self.one("standby_lag_seconds", help, seconds(standby.lag_ms()));
+        let [lag, stopped, expiry] = [
+            ("standby_machine_lag_seconds", "The same for each machine that this node has heard."),
+            ("standby_stopped", "1 if the machine has stopped following, because a check failed."),
+            (
+                "standby_certificate_expiry_seconds",
+                "When the first of the machine's certificates expires.",
+            ),
+        ]
+        .map(|(name, help)| self.add(name, help, &["machine"]));
+        for machine in &standby.machines {
+            let labels = &[&machine.name];
+            lag.with_label_values(labels).set(seconds(machine.lag_ms));
+            stopped.with_label_values(labels).set(machine.stopped.is_some().into());
+            machine.expires.iter().for_each(|&at| expiry.with_label_values(labels).set(at as f64));
         }
     }
 

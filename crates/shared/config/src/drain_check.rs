@@ -115,6 +115,7 @@ mod tests {
                 topology_version: 0,
                 moving: false,
                 out_of_space: false,
+                standby: None,
                 lost_ledger: None,
                 unconfirmed: Default::default(),
                 holds: Default::default(),

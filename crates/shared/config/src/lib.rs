@@ -83,7 +83,7 @@ pub use serial::Serial;
 pub use sightings::{Sighting, Sightings};
 pub use signature::{DocumentSigner, DocumentVerifier};
 pub use size::Size;
-pub use standby::Standby;
+pub use standby::{Closure, Standby};
 pub use tls::anonymous_api_tls;
 pub use vouches::{VouchRequest, Vouched, Vouches};
 

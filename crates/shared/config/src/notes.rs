@@ -136,6 +136,7 @@ impl Policy {
             evict_over_ms,
             standby,
             vouches,
+            closure,
             recent_acts: _,
         } = self;
         let mut notes = Vec::new();
@@ -162,6 +163,8 @@ impl Policy {
         }
         notes.extend(standby.filter(|_| *standby != earlier.standby).map(|it| it.note()));
         notes.extend(vouches.notes_since(&earlier.vouches));
+        let closure = closure.filter(|new| Some(new.value) != earlier.closure.map(|old| old.value));
+        notes.extend(closure.map(|Versioned { set, value }| value.note(set)));
         notes.sort_by_key(|note| note.attribution.at_unix_ms);
         notes
     }

@@ -19,7 +19,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{RecentActs, Serial, Site, Standby, Vouches};
+use crate::{Closure, RecentActs, Serial, Site, Standby, Vouches};
 
 /// This long after a serving node has a revocation, every other node either has it too, or knows
 /// that it is out of touch and acts for nobody.
@@ -56,6 +56,9 @@ pub struct Policy {
     pub standby: Option<Standby>,
     #[serde(skip_serializing_if = "Vouches::is_empty")]
     pub vouches: Vouches,
+    /// The state of a planned move to that standby.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub closure: Option<Versioned<Closure>>,
     #[serde(skip_serializing_if = "RecentActs::is_empty")]
     pub recent_acts: RecentActs,
 }
@@ -90,6 +93,9 @@ pub struct Amendment {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub give_up_standby: Option<Uuid>,
+    /// Closes or reopens the ledger. Leave this to `meridian standby promote --planned` and `reopen`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub closure: Option<Closure>,
     /// The time with which every node stamps the limits, the drains and the eviction. Without it, a node
     /// uses the time of arrival, so a request that was delayed undoes the changes that overtook it.
     /// It is in Unix milliseconds, and should be later than every `set` that you have read.
@@ -107,6 +113,7 @@ impl Amendment {
             evict,
             evict_over_ms,
             give_up_standby,
+            closure,
             at_ms: _,
         } = self;
         limits.is_empty()
@@ -114,6 +121,7 @@ impl Amendment {
             && evict.is_none()
             && evict_over_ms.is_none()
             && give_up_standby.is_none()
+            && closure.is_none()
     }
 }
 
@@ -245,6 +253,7 @@ impl Policy {
             evict,
             evict_over_ms,
             give_up_standby,
+            closure,
             at_ms: _,
         } = amendment;
         revoke.iter().all(|&serial| self.is_revoked(serial))
@@ -253,6 +262,7 @@ impl Policy {
             && evict.is_none_or(|it| self.evicted.is_some_and(|set| set.value == it))
             && evict_over_ms.is_none_or(|it| self.evict_over_ms.is_some_and(|set| set.value == it))
             && give_up_standby.is_none_or(|id| self.has_given_up(id))
+            && closure.is_none_or(|wanted| self.closure_of(wanted.ledger) == wanted)
     }
 
     /// The time of the last change of anything but the revocations.
@@ -292,6 +302,7 @@ impl Policy {
             evict,
             evict_over_ms,
             give_up_standby,
+            closure,
             at_ms: _,
         } = amendment;
         for (target, limit) in limits {
@@ -311,6 +322,7 @@ impl Policy {
             self.evict_over_ms = Some(Versioned { set, value });
         }
         self.merge_standby(give_up_standby.map(|id| Standby::given_up(id, stamp)));
+        self.merge_closure(closure.map(|value| Versioned { set: stamp, value }));
     }
 
     /// What a restored or recovered ledger keeps. Drains and evictions concern only the present machines.
@@ -324,6 +336,7 @@ impl Policy {
             evict_over_ms,
             standby: _,
             vouches: _,
+            closure: _,
             recent_acts: _,
         } = self;
         Self { revoked, limits, evict_over_ms, ..Self::default() }
@@ -344,6 +357,7 @@ impl Policy {
         self.evict_over_ms = self.evict_over_ms.max(other.evict_over_ms);
         self.merge_standby(other.standby);
         self.vouches.merge(&other.vouches);
+        self.merge_closure(other.closure);
         self.recent_acts.merge(other.recent_acts);
     }
 }

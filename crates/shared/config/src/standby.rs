@@ -9,7 +9,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{Policy, Stamp, note};
+use crate::{Policy, Stamp, Versioned, note};
 
 /// A ledger's latest standby. Of two copies the greater is right: a later standby has a greater ID, and
 /// one that was given up stays so.
@@ -41,6 +41,41 @@ impl Standby {
     }
 }
 
+/// Whether a ledger answers, during and after a planned move to its standby.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Closure {
+    #[schemars(with = "String")]
+    pub ledger: Uuid,
+    /// How often it has been closed or reopened. It is closed while this is odd. So a command that finds the
+    /// same number twice knows that the node has given no answer in between.
+    pub turn: u32,
+    /// Whether it stays closed whatever the turn, because its standby may have taken over.
+    pub is_final: bool,
+}
+
+impl Closure {
+    pub fn is_closed(self) -> bool {
+        self.is_final || !self.turn.is_multiple_of(2)
+    }
+
+    /// The change that makes it so, or itself if none is needed or possible.
+    pub fn toward(self, is_closed: bool) -> Self {
+        let is_needed = self.is_closed() != is_closed && !self.is_final;
+        Self { turn: self.turn.saturating_add(is_needed.into()), ..self }
+    }
+
+    pub(crate) fn note(self, set: Stamp) -> Note {
+        let Self { ledger, turn, is_final } = self;
+        let (kind, what) = match (self.is_closed(), is_final) {
+            (false, _) => ("reopen", "reopen the ledger"),
+            (true, false) => ("close", "close the ledger, for a move to its standby"),
+            (true, true) => ("close", "close the ledger for good, since its standby takes over"),
+        };
+        note(kind, format!("{ledger} {turn} {is_final}"), set, what.into())
+    }
+}
+
 impl Policy {
     /// The ID of the standby that follows this ledger, if it has one.
     pub fn standby_of(&self, ledger: Uuid) -> Option<Uuid> {
@@ -50,6 +85,24 @@ impl Policy {
     /// Whether this standby has been given up, or replaced by a later one.
     pub fn has_given_up(&self, id: Uuid) -> bool {
         self.standby.is_some_and(|known| (known.id, known.is_given_up) > (id, false))
+    }
+
+    pub fn closure_of(&self, ledger: Uuid) -> Closure {
+        let known = self.closure.map(|set| set.value).filter(|closure| closure.ledger == ledger);
+        known.unwrap_or(Closure { ledger, turn: 0, is_final: false })
+    }
+
+    pub(crate) fn merge_closure(&mut self, other: Option<Versioned<Closure>>) {
+        let both = self.closure.into_iter().chain(other);
+        let rank = |Versioned { set, value }: &Versioned<Closure>| {
+            (value.ledger, value.turn, value.is_final, *set)
+        };
+        self.closure = both.clone().max_by_key(rank).map(|mut latest| {
+            let mut of_ledger = both.filter(|each| each.value.ledger == latest.value.ledger);
+            let is_final = of_ledger.any(|each| each.value.is_final);
+            latest.value.is_final = is_final;
+            latest
+        });
     }
 
     pub fn merge_standby(&mut self, standby: Option<Standby>) {
@@ -82,5 +135,24 @@ mod tests {
         policy.merge_standby(Some(second));
         policy.amend(give_up, set);
         assert!(policy.has_given_up(id) && policy.standby_of(ledger) == Some(second.id));
+    }
+
+    #[test]
+    fn a_final_closure_outlasts_a_reopening_and_does_not_hide_it() {
+        let (ledger, stamp) = (new_ledger_id(None), Stamp { at_ms: 9, by: Default::default() });
+        let with = |closure| {
+            let mut policy = Policy::default();
+            policy.amend(Amendment { closure: Some(closure), ..Default::default() }, stamp);
+            policy
+        };
+        let closed = Policy::default().closure_of(ledger).toward(true);
+        let (reopened, for_good) = (closed.toward(false), Closure { is_final: true, ..closed });
+        assert!(closed.is_closed() && !reopened.is_closed() && for_good.toward(false) == for_good);
+        for (one, other) in [(reopened, for_good), (for_good, reopened)] {
+            let mut policy = with(one);
+            policy.merge(with(other));
+            assert_eq!(policy.closure_of(ledger), Closure { is_final: true, ..reopened });
+            assert!(!policy.closure_of(new_ledger_id(Some(ledger))).is_closed());
+        }
     }
 }

@@ -9,13 +9,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
+use client::Endpoint;
 use config::{Amendment, Certificate, Cluster, Loss, Policy, Predecessor, Stamp};
-use ledger::{ArchiveOffset, Note};
+use ledger::{ArchiveOffset, Epoch, Note};
 use serde::{Deserialize, Serialize};
-use service::StandbyPosition;
+use service::{Caller, StandbyPosition};
+use tokio::runtime::Builder;
 use uuid::Uuid;
 
 use super::books::side_by_side;
@@ -23,11 +25,14 @@ use super::{Found, Halt, Step};
 use crate::Progress;
 use crate::old_nodes::{Address, ensure_stopped};
 use crate::restore::range_of_former_nodes;
+use crate::source::Source;
 
 /// A machine that lacks more than this is left to copy from its peers, once the ledger serves.
 const EXTENSION_LEN_MAX: u64 = 64 << 20;
 /// A standby whose ledger serves gets a new cut well within this time.
 const NEW_CUT_WITHIN: Duration = Duration::from_millis(800);
+/// This allows for a machine that has just been started, and has to load its books.
+const CATCHES_UP_WITHIN: Duration = Duration::from_secs(120);
 
 /// All that the machines must agree on.
 #[derive(Clone, Deserialize, Serialize)]
@@ -45,6 +50,11 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Adds what the old ledger's nodes have been told since the standby stopped.
+    pub fn add_policy(&mut self, latest: Policy) {
+        self.policy.merge(latest.for_successor());
+    }
+
     pub(super) fn applied_to(&self, standby: &Cluster) -> Cluster {
         let mut cluster = standby.clone();
         cluster.promote(self.ledger, self.predecessor, self.lost_ledger);
@@ -177,6 +187,39 @@ impl<'a> Machines<'a> {
         )
     }
 
+    /// Starts the machines that have been following, and waits until one has a cut from after this call.
+    /// Returns the epoch of the earliest such cut.
+    pub fn catch_up(&mut self) -> Result<Epoch> {
+        self.follow_again()?;
+        // A cut from a history that the ledger has lost could have a later epoch, but it would not advance.
+        let (before, began) = (self.candidate()?.position, Instant::now());
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let nodes = Endpoint::all(&self.ledger()?, Caller::Operator)?;
+        let epoch = Source::of_standby(runtime.handle().clone(), &nodes, 0).make_cut()?;
+        loop {
+            self.on_all(&Step::Inspect)?;
+            if let Some((name, halt)) =
+                self.found.iter().find_map(|(name, found)| Some((name, found.halt?)))
+            {
+                bail!("{name} of the standby has stopped following, because {halt}");
+            }
+            let newest = self.candidate()?.position;
+            if newest.epoch >= epoch && newest != before {
+                return Ok(epoch);
+            }
+            ensure!(
+                began.elapsed() < CATCHES_UP_WITHIN,
+                "the standby does not catch up; see `meridian standby status`"
+            );
+            sleep(NEW_CUT_WITHIN / 8);
+        }
+    }
+
+    /// Starts a standby again that a promotion has stopped, and has not converted.
+    pub fn follow_again(&mut self) -> Result<()> {
+        self.on(|found| found.position.is_some(), |_| Step::Follow)
+    }
+
     /// Stops the machines, and prepares them for the newest cut that proves sound. `loss_of` is given each cut
     /// that is tried, and returns the loss to announce, or refuses.
     pub fn prepare(
@@ -259,6 +302,10 @@ impl<'a> Machines<'a> {
             |found| !found.is_converted && !is_prepared(found),
             |_| Step::Prepare(plan.clone().into(), None),
         )?;
+        ensure!(
+            self.found.values().any(is_filled),
+            "no machine has the promotion's cut any more; run this again"
+        );
         progress("converting the machines");
         // If this is interrupted, the machines that have fixed the plan must be those that have its cut.
         let convert = |_: &Found| Step::Convert(plan.clone().into());

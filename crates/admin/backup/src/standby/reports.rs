@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::{BackupClient, Endpoint, ReportAnswer};
-use config::{Cluster, FollowedLedger, Policy};
+use config::{Certificate, Cluster, FollowedLedger, Policy};
 use service::{Caller, StandbyPosition, StandbyReport, Status};
 use store::StandbyDir;
 use tokio::runtime::Handle;
@@ -29,6 +29,8 @@ pub(super) struct Machine {
     cluster: Cluster,
     dir: Arc<StandbyDir>,
     via: BTreeMap<String, String>,
+    /// When the first of its certificates expires, in Unix seconds.
+    expires: Option<i64>,
     /// These are what the disk has.
     state: watch::Sender<(Option<StandbyPosition>, Option<Halt>)>,
     followed: Mutex<Followed>,
@@ -69,7 +71,17 @@ impl Machine {
         followed.save(&dir)?;
         let halt = Halt::load(dir.path())?;
         halt.iter().for_each(announce);
+        let mut expiries = Vec::new();
+        for file in cluster
+            .follows
+            .iter()
+            .map(|follows| &follows.credentials.cert)
+            .chain([&cluster.node(name)?.cert])
+        {
+            expiries.push(Certificate::load(file)?.expires.unix_timestamp());
+        }
         Ok(Arc::new(Self {
+            expires: expiries.into_iter().min(),
             number: cluster.nodes.iter().take_while(|node| node.name != name).count(),
             cluster: cluster.clone(),
             state: watch::Sender::new((None, halt)),
@@ -136,7 +148,14 @@ impl Machine {
             let (standby, machine) =
                 (self.cluster.id, self.cluster.nodes[self.number].name.clone());
             match client
-                .report(&StandbyReport { standby, machine, position, stopped, saved_policy })
+                .report(&StandbyReport {
+                    standby,
+                    machine,
+                    position,
+                    stopped,
+                    saved_policy,
+                    expires: self.expires,
+                })
                 .await
             {
                 Ok(Some(ReportAnswer { policy: Some(policy), number })) => {

@@ -20,6 +20,8 @@ use super::files::{Blob, Cut, Followed, Halt, Stored, is_of_a_standby, standby_i
 pub enum Step {
     /// Changes nothing.
     Inspect,
+    /// Starts the standby again.
+    Follow,
     Stop,
     /// Returns the machine's cut, with its records from these offsets on.
     Read(Vec<ArchiveOffset>),
@@ -82,7 +84,7 @@ pub struct Host<'a> {
 impl Host<'_> {
     pub fn perform(&self, step: &Step) -> Result<Found> {
         let found = self.as_owner(|| self.describe())?;
-        if !found.is_converted && !matches!(step, Step::Inspect | Step::Start) {
+        if !found.is_converted && !matches!(step, Step::Inspect | Step::Follow | Step::Start) {
             self.service.stop()?;
         }
         let (mut extension, mut damage) = (None, None);
@@ -104,6 +106,7 @@ impl Host<'_> {
             _ if found.is_converted => {
                 anyhow::bail!("another run of this command has converted it")
             }
+            Step::Follow => self.service.start()?,
             Step::Read(from) => match self.as_owner(|| Ok(self.read(&self.claim()?, from)))? {
                 Ok(read) => extension = Some(read),
                 Err(error) => damage = Some(format!("{error:#}")),

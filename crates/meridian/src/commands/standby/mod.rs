@@ -1,6 +1,7 @@
 //! `meridian standby`
 
 mod access;
+mod planned;
 mod promote;
 mod status;
 
@@ -53,6 +54,9 @@ enum Action {
     /// its data
     #[command(after_help = "Example:\n  meridian standby remove --cluster prod/cluster.json")]
     Remove(ClusterArgs),
+    /// Let the ledger serve again, after a planned move was interrupted before the standby took over
+    #[command(after_help = "Example:\n  meridian standby reopen --cluster prod/cluster.json")]
+    Reopen(ClusterArgs),
     #[command(hide = true, about = "Perform one step of a command on this machine", after_help = AFTER_HELP)]
     Step(StepArgs),
 }
@@ -76,6 +80,7 @@ pub fn run(Args { action, process }: Args) -> Result<Report> {
         Some(Action::Status(args)) => status::run(args),
         Some(Action::Promote(args)) => promote::run(args),
         Some(Action::Remove(args)) => remove(&args),
+        Some(Action::Reopen(args)) => planned::run_reopen(&ledger_of(&args)?),
         Some(Action::Step(args)) => access::run_step(&args),
     }
 }
@@ -103,12 +108,17 @@ fn init(InitArgs { of, dir, machines }: InitArgs) -> Result<Report> {
     Ok(Report::new(&json, text))
 }
 
-fn remove(args: &ClusterArgs) -> Result<Report> {
-    let mut cluster = args.load_for(Role::Cluster)?;
+fn ledger_of(args: &ClusterArgs) -> Result<Cluster> {
+    let cluster = args.load_for(Role::Cluster)?;
     anyhow::ensure!(
         cluster.follows.is_none(),
         "give the ledger's cluster file, and not the standby's"
     );
+    Ok(cluster)
+}
+
+fn remove(args: &ClusterArgs) -> Result<Report> {
+    let mut cluster = ledger_of(args)?;
     let known = Answers::gather(&cluster, None)?.merged(&cluster)?.standby.max(cluster.standby);
     let id = known.context("this ledger has no standby")?.id;
     let amendment = Amendment { give_up_standby: Some(id), ..Amendment::default() };

@@ -1,6 +1,6 @@
 //! `meridian standby promote`
 
-use super::time_text;
+use super::{planned, time_text};
 use anyhow::{Result, ensure};
 use backup::standby::{Candidate, Machines, Plan, Step};
 use config::{Cluster, Loss};
@@ -15,10 +15,11 @@ const AFTER_HELP: &str = "\
 Example:
   meridian standby promote --cluster far/cluster.json --shell 'ssh {host} sudo' --stopped a,b --dry-run
   meridian standby promote --cluster far/cluster.json --shell 'ssh {host} sudo' --stopped a,b
+  meridian standby promote --cluster far/cluster.json --shell 'ssh {host} sudo' --planned
 
 Exit status: 0 if the nodes have been started, or after a dry run; 1 if you did not confirm.";
 
-/// Make the standby the ledger, after the loss of the ledger's region
+/// Make the standby the ledger, after the loss of the ledger's region or as a planned move
 ///
 /// The new ledger has a new ID, and every answer from before the time of the standby's last cut. The
 /// command shows that time, and asks before it changes anything. It refuses while it can see the old
@@ -32,6 +33,12 @@ pub struct Args {
     /// a region that is only cut off would go on as a second ledger
     #[arg(long, value_name = "SITE|NAME,...", value_delimiter = ',')]
     stopped: Vec<String>,
+    // A planned move loses nothing. It is off because it needs every data node of the old ledger. Use it
+    // whenever they all run. See journal/decisions/1142-a-planned-move-closes-the-ledger-first.md.
+    /// Move a ledger that still runs, and lose nothing. Members get `retry` meanwhile, and the old ledger
+    /// stays closed for good
+    #[arg(long, conflicts_with = "stopped")]
+    planned: bool,
     /// The standby's machines that cannot be reached. Run the command again without this once they are back
     #[arg(long, value_name = "SITE|NAME,...", value_delimiter = ',')]
     without: Vec<String>,
@@ -62,6 +69,7 @@ pub fn run(args: Args) -> Result<Report> {
         )
     })?;
     let progress = |what: &str| remark(what);
+    let stamp = || super::now(args.access.cluster.operator());
     let plan = match machines.fixed_plan() {
         Some(plan) if args.dry_run => {
             let text = format!(
@@ -71,6 +79,23 @@ pub fn run(args: Args) -> Result<Report> {
             return Ok(Report::new(&describe(&plan), text));
         }
         Some(plan) => plan,
+        None if args.planned => {
+            let ledger = planned::followed(&machines, cluster)?;
+            planned::check(&mut machines, &ledger)?;
+            let consequences = format!(
+                "Ledger {} will close for good, and its standby will go on from its last answer.",
+                ledger.id
+            );
+            if args.dry_run {
+                return Ok(Report::new(
+                    &json!({ "dry_run": true }),
+                    consequences + "\nIt has not been closed.",
+                ));
+            } else if !args.yes && !ask_to_type("promote", &consequences)? {
+                return Ok(not_confirmed());
+            }
+            planned::hand_over(&mut machines, &ledger, stamp(), &progress)?
+        }
         None => {
             let stopped = names_in(&machines.ledger()?, &args.stopped)?;
             machines.ensure_ledger_has_stopped(&stopped)?;
@@ -85,8 +110,7 @@ pub fn run(args: Args) -> Result<Report> {
                 // The operator may have taken minutes to answer, and the old ledger may be back by now.
                 machines.ensure_ledger_has_stopped(&stopped)?;
             } else {
-                let text = "Not confirmed. Nothing has been changed. A script confirms with --yes.";
-                return Ok(Report::failure("not_confirmed", text).answer(false));
+                return Ok(not_confirmed());
             }
             let loss_of = |tried: &Candidate| {
                 ensure!(
@@ -98,8 +122,7 @@ pub fn run(args: Args) -> Result<Report> {
                 );
                 Ok(tried.loss)
             };
-            let prepared =
-                machines.prepare(super::now(args.access.cluster.operator()), loss_of, &progress);
+            let prepared = machines.prepare(stamp(), loss_of, &progress);
             machines
                 .damaged
                 .iter()
@@ -109,6 +132,11 @@ pub fn run(args: Args) -> Result<Report> {
     };
     let promoted = machines.finish(&plan, &progress)?;
     Ok(report(&promoted, &plan, &machines.filled()))
+}
+
+fn not_confirmed() -> Report {
+    let text = "Not confirmed. Nothing has been changed. A script confirms with --yes.";
+    Report::failure("not_confirmed", text).answer(false)
 }
 
 /// The names of the nodes that these words name, each of which is a node or a site.

@@ -364,6 +364,7 @@ impl State {
             out_of_space: false,
             lost_ledger: None,
             unconfirmed: Default::default(),
+            standby: None,
             holds: Default::default(),
             rules: None,
             nodes: vec![NodeStatus { name, site, up: true, ready: true, ..NodeStatus::default() }],
