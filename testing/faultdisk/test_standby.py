@@ -24,6 +24,9 @@ def far_of(lab, shim):
     far.addresses = {node["name"]: node["api"] for node in nodes}
     far.disks = {"a1": Disk(far.dir / "nodes" / "a1")}
     far.each("wipe", ["a2", "a3"])
+    # The shim has seen the machine create `data`, but sees no fsync of the directory above that.
+    far.cut_power(["a1"], random.Random(), keep=1)
+    far.lab("start", "a1")
     return far
 
 
@@ -63,8 +66,9 @@ def cut_power_in_rounds(lab, far, places):
             wait_until("the machine is at that call", disk.fired)
             reported = last_report(lab)
             far.cut_power(["a1"], rng, keep=rng.choice([0, None]) if skip else 0)
-            if seconds(machine(far)["cut_time"]) < reported:
-                raise StandbyLostData(f"at {op} {path}")
+            found = machine(far)
+            if not found["cut_time"] or seconds(found["cut_time"]) < reported:
+                raise StandbyLostData(f"at {op} {path} after {skip}: {found}")
             far.lab("start", "a1")
         catch_up(far)
 
