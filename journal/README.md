@@ -209,6 +209,9 @@ These ten decisions explain the system, and are best read in this order.
 - [680 Two archives that lack a replica's records prove a loss](decisions/680-two-archives-prove-a-loss.md)
 - [700 The witness's monotonic clock shows who has moved](decisions/700-the-witnesss-monotonic-clock.md)
 - [790 A leader probes a peer's clock before it logs a call](decisions/790-a-leader-probes-a-peers-clock.md) (undone)
+- [1080 A feed cursor or a standby proves a loss, and stops the ledger](decisions/1080-a-feed-cursor-proves-a-loss.md)
+- [1081 An unsynchronized clock confirms no time](decisions/1081-unsynchronized-clocks-confirm-no-time.md)
+- [1082 A leader probes the other site only for a step that is nearly due](decisions/1082-probe-only-for-a-step-that-is-nearly-due.md)
 - [720 One operator revokes only a node that the ledger can spare](decisions/720-one-operator-revokes-only-a-spare-node.md)
 - [721 The policy carries recent acts](decisions/721-the-policy-carries-recent-acts.md)
 - [740 After a loss, an unknown ID needs the user's word](decisions/740-after-a-loss-an-unknown-id-needs-the-users-word.md)

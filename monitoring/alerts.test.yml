@@ -685,6 +685,20 @@ tests:
               summary: The backup that was checked last cannot be restored.
               runbook: docs/runbook.md#meridianbackupunsound
 
+  - name: clocks that stay unsynchronized page
+    interval: 1m
+    input_series:
+      - {series: 'meridian_clocks_unsynchronized{node="a1", site="a"}', values: 1 0 1 1}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: MeridianClocksUnsynchronized}
+      - eval_time: 3m
+        alertname: MeridianClocksUnsynchronized
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The nodes have started without synchronized clocks, so holds and deadlines get retry.
+              runbook: docs/runbook.md#meridianclocksunsynchronized
+
   - name: a loss that any data node knows of pages
     interval: 1m
     input_series:

@@ -207,6 +207,14 @@ groups:
           summary: "{{ $labels.peer }} keeps being slow: {{ $labels.part }}."
           runbook: docs/runbook.md#meridianslowpart
 
+      - alert: MeridianClocksUnsynchronized
+        expr: max(meridian_clocks_unsynchronized) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The nodes have started without synchronized clocks, so holds and deadlines get retry.
+          runbook: docs/runbook.md#meridianclocksunsynchronized
+
       - alert: MeridianClockSkew
         expr: max by (peer) (abs(meridian_peer_clock_offset_seconds)) >= 1
         for: 2m

@@ -1,6 +1,6 @@
 # ledger-192: Wrong clocks expired holds, declined payments, or let them settle late
 
-**Status:** Fixed, unless two of the three locations were started with the same wrong time, and the third has restarted too or is not heard.
+**Status:** Fixed, unless two of the three locations were synchronized to the same wrong source when they started, and the third has restarted too or is not heard.
 
 **Found by:** a model that tested 45a28ac3 from outside, and another that tested slow clocks.
 
@@ -20,7 +20,10 @@ Nodes that all started with slow clocks let true deadlines pass. They too ask th
 `a_witness_that_has_kept_running_puts_both_sites_in_doubt_if_they_restart_with_a_wrong_time` failed without that, and on a lab the time leapt by an hour.
 If the sites are right, holds wait until the witness's clock is corrected or the witness is restarted.
 
-**Why no fix is possible for the rest.** Let everything stop at time T, and start again with both sites at T plus a day and the witness at T. Either no time has passed and the sites are wrong, or a day has passed
+**Machines that boot before they are synchronized** confirm no time ([1081](../decisions/1081-unsynchronized-clocks-confirm-no-time.md)).
+`holds_and_deadlines_wait_for_a_synchronized_clock_and_plain_transfers_do_not` failed without that, on real processes.
+
+**Why no fix is possible for the rest.** Let everything stop at time T, and start again with every kernel synchronized, both sites at T plus a day and the witness at T. Either no time has passed and the sites are wrong, or a day has passed
 and the witness has kept the time of its last stop, as a machine without a battery does. Every disk and every reading is the same, the last logged time included. In the second case one clock is wrong, which must delay nothing.
 [We built the doubt anyway](../experiments/stricter-clocks/README.md), and it broke that promise. A location that is not heard may be dead, which must delay nothing either.
 `both_sites_that_start_with_the_same_fast_time_do_not_take_the_time_along` is expected to fail.

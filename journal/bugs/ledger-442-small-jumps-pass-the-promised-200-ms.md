@@ -29,10 +29,14 @@ A step back looks like a leap second. The same doubt would then keep timely paym
 So a late payment can still settle: `a_small_jump_back_that_every_clock_takes_lets_no_deadline_pass` is expected to fail.
 
 **Cost.** After a rightful step forward of all clocks, times are early by that much, less 1 ms each second. If it was 1.1 to 2 s, holds wait for up to 15 minutes, or until two nodes are restarted.
-Until each node has restarted, holds then end later by that step, and a payment that is late by less waits for its decline.
+Until the step stands, holds then end later by that step, and a payment that is late by less waits for its decline.
 
 ## A doubt that outlasts a correction
 A model tested the fix on real processes. All clocks stepped 0.6 s back, and were set right four minutes later. Holds then ended 250 to 300 ms late, and the status kept its line, although the clocks were right.
 The same followed a step ahead that only the wall clock slewed back. No answer was wrong, and a restart of each data node ends it.
 
 It proposed to net a step ahead against an earlier step back. We did not, because the nodes see the same after a leap second and a later wrong step, and holds would then end early. The runbook names the case.
+
+**It is fixed now,** because late holds with right clocks are far likelier than that pair. Steps are netted, and a step stands once the steady clock has followed it to its end and ten minutes have passed.
+The price is that a wrong step which nobody undoes in that time ends holds early by under 2 s, as it always did after a restart. [The promises](../../docs/promises.md#the-settlement-time) state that bound.
+`holds_end_on_time_once_a_small_jump_back_of_every_clock_has_been_undone` and `holds_end_on_time_without_a_restart_after_a_small_correction_of_every_clock` fail without it.

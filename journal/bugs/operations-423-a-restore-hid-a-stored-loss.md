@@ -42,3 +42,6 @@ Until the nodes are gone, the alert on `meridian_transfers_lost` fires, and one 
 ## Cost
 The manifest has one more field in that case, and the same bytes otherwise. `status` may write one small file.
 A restore beside a store that fails gives the members no `resend_since`, so they must check all their transfers.
+
+## Evidence from outside
+A follower of a feed or a standby now stops the ledger as soon as its disks have gone back ([decision 1080](../decisions/1080-a-feed-cursor-proves-a-loss.md)). The operator must then ask the status why, and so records the loss on that host. `a_restore_announces_the_loss_that_a_cursor_has_proved` failed without it.

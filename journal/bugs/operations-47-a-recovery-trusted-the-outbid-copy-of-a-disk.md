@@ -29,3 +29,6 @@ There was no false alarm after a power loss, a kill just after a start, a restar
 By reading, a node is silent until its own claim is on its disk, a resumed recovery assesses nothing anew, and an outbid clone that has met nobody leaves no claim behind.
 
 The review found [operations-48](operations-48-a-recovery-misread-the-claims.md) and [promises-11](promises-11-the-simulator-expected-a-recovery-to-see-an-unknown-twin.md), and added the plant `recovery_trusts_an_outbid_copy`.
+
+## Evidence from outside
+A follower of a feed or a standby now stops the ledger as soon as its disks have gone back ([decision 1080](../decisions/1080-a-feed-cursor-proves-a-loss.md)). `recover` then reports a loss of any age, as `a_followers_cursor_stops_a_ledger_whose_disks_have_gone_back_until_a_recovery` shows.

@@ -166,3 +166,6 @@ Two unit tests of the execution stage do: `a_fetch_waits_for_the_replay_and_foll
 The second stands for the case `is_under_way` of `records_that_a_replay_may_yet_confirm_are_not_replaced`, since that wait has moved from the store to the node. The store is now told to fetch only after the replay.
 `a_node_is_named_if_only_its_archive_shows_the_lost_transfer` had relied on the last hole: its node's log now writes true records after the forged ones. So it forges the peers' archives instead.
 A stranded log cannot be replayed, so only its marks are compared, like those of a replica that has moved: `few_lost_commits_are_kept_although_they_follow_a_gap_and_their_node_ran_on_another_disk` is expected to fail.
+
+## Evidence from outside
+A follower of a feed or a standby now stops the ledger as soon as its disks have gone back ([decision 1080](../decisions/1080-a-feed-cursor-proves-a-loss.md)). The cases above then need a loss that neither has seen, and we write no more special cases for them.

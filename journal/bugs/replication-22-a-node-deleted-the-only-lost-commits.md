@@ -95,3 +95,6 @@ Only a list of former machines differs. Each process now keeps one, of the versi
 The list is not stored, so the case stays open once every data node has restarted: `the_status_names_a_machine_that_could_have_been_removed_although_every_node_has_restarted` is expected to fail.
 A log entry would not do, because logs are compacted. The node's state, the topology and a checkpoint's header would each need a new format, which we did not build.
 The machine keeps its disk. It holds transfers only if, besides, both histories have the same term at each of its moves, and the ledger has made a later move in each of those groups.
+
+## Evidence from outside
+A follower of a feed or a standby now stops the ledger as soon as its disks have gone back ([decision 1080](../decisions/1080-a-feed-cursor-proves-a-loss.md)). The cases above then need a loss that neither has seen.

@@ -1,6 +1,6 @@
 # replication-531: Two reverted machines can lose a transfer, and a reverted leader gives early times
 
-**Status:** The early time is fixed if the wall clock goes on. The rest is open. Both take a revert with memory that loses under a second, on a hypervisor without a generation counter.
+**Status:** The early time is fixed if the wall clock goes on, and no late payment settles even if it does not. The rest is open. Both take a revert with memory that loses under a second, on a hypervisor without a generation counter.
 
 **Found by:** The model that built [wide quorums](../decisions/530-wide-quorums.md), in the simulator.
 
@@ -47,6 +47,9 @@ Nothing on the machine then shows that time has passed, and it stamps entries by
 
 A neighbour whose clock is simply behind vouched for it too, as a model found on real processes. With a2 30 s behind, 4 of 4 transfers got times about 550 ms early, and 1 of 4 late payments settled.
 `reverted_leader_beside_a_slow_clock_gives_no_early_time` is in the patch too. One could compare each answer with that peer's own last reading.
+
+**A late payment no longer settles.** The leader asks the other site before a step that is nearly due ([1082](../decisions/1082-probe-only-for-a-step-that-is-nearly-due.md)).
+The scripts are `reverted_leader_settles_no_late_payment` and `site_that_was_suspended_with_its_clocks_posts_no_expired_hold`.
 
 ## Tests
 `reverted_leader_gives_no_early_settlement_time` and `leader_that_is_reverted_by_any_short_time_gives_no_early_one` each fail in 3 seeds of 6 without the fix.

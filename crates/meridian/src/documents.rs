@@ -63,6 +63,7 @@ fn the_reference_lists_exactly_the_environment_variables() {
     let mut variables = variables(&program());
     variables.insert(telemetry::LOG_FILTER_VARIABLE.to_owned());
     variables.insert(server::VMCLOCK_VARIABLE.to_owned());
+    variables.insert(server::SYNCHRONIZED_VARIABLE.to_owned());
     assert_eq!(listed("Environment"), variables);
 }
 

@@ -121,7 +121,7 @@ impl World<'_> {
             0 => |chores| chores.into_iter().map(node::Chore::run).collect(),
             _ => |chores| chores.into_iter().rev().map(node::Chore::run).collect(),
         };
-        let node = Node::start(
+        let mut node = Node::start(
             self.setup.config(id, self.machine(id).ledger),
             topology,
             Start { incarnation, unix_ms },
@@ -129,6 +129,8 @@ impl World<'_> {
             run_side_by_side,
             reading,
         );
+        node.execution.expect_standby(self.has_standby);
+        node.execution.note_synchronization(!self.unsynchronized.has(id));
         self.zombie.iter_mut().for_each(|zombie| zombie.note_start(id));
         let machine = self.machine_mut(id);
         (machine.process, machine.clock) =
@@ -189,6 +191,16 @@ impl World<'_> {
         let now = self.now;
         self.machine_mut(node).wall_clock.set(now, lead_ms, percent);
         self.machine_mut(node).has_had_a_wrong_clock = true;
+    }
+
+    /// Sets the nodes' wall clocks right, and tells their processes that they are synchronized.
+    pub fn synchronize_clocks(&mut self, nodes: Nodes) {
+        self.unsynchronized = self.unsynchronized - nodes;
+        for node in (nodes & self.setup.nodes).iter() {
+            self.set_wall_clock(node, 0, 100);
+            let process = self.machine_mut(node).process.iter_mut();
+            process.for_each(|process| process.node.execution.note_synchronization(true));
+        }
     }
 
     fn change_clock(&mut self, node: NodeId, change: impl Fn(&mut Clock, Time)) {

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use ledger::PartitionId;
 use replication::disk::Fallbacks;
 use replication::{
-    Applied, DrainState, ExecutionHealth, GroupId, LogId, NodeId, NodeSet, Overview, Replicator,
-    Route, Site, Topology,
+    Applied, DrainState, ExecutionHealth, GroupId, LogId, NodeId, NodeSet, Overview, Proof,
+    Replicator, Route, Site, Topology,
 };
 use service::{MachineChange, Reply};
 
@@ -88,6 +88,7 @@ pub(crate) enum Order {
     Propose(Proposal),
     Health(GroupId, ExecutionHealth),
     Ask(CallId, Question),
+    ProveLoss(Proof),
     /// An input that was given to execution, which takes no other until it has been answered.
     Input(Input),
 }
@@ -134,6 +135,8 @@ pub(crate) struct View {
     pub is_out_for_slowness: bool,
     pub is_retired: bool,
     pub holds_lost_commits: bool,
+    pub is_loss_proved: bool,
+    pub are_all_disks_vouched_for: bool,
     pub groups: Vec<GroupView>,
 }
 
@@ -174,6 +177,8 @@ impl View {
             is_out_for_slowness: replicator.is_out_for_slowness(),
             is_retired: replicator.is_retired(),
             holds_lost_commits: replicator.holds_lost_commits(),
+            is_loss_proved: replicator.is_loss_proved(),
+            are_all_disks_vouched_for: replicator.are_all_disks_vouched_for(),
             groups: topology.groups().map(group).collect(),
         }
     }

@@ -2,7 +2,7 @@
 
 use ledger::{CutTag, Upgrade, VerifyId};
 use replication::{Maintenance, NodeId, Topology, Vouches};
-use service::{Call, Caller, DiskSpace};
+use service::{Call, Caller, DiskSpace, StandbyReport};
 
 use crate::disk::Done;
 use crate::{CallId, CheckValue, Message};
@@ -33,6 +33,8 @@ pub enum Input {
     Maintenance(Maintenance),
     /// All the starts that two operators have vouched for. Send them after each change.
     Vouches(Vouches),
+    /// What a machine of this ledger's standby has.
+    StandbyReport(Box<StandbyReport>),
     /// Begins a graceful shutdown. See [`crate::ReplicationStage::has_stopped`].
     Stop,
     /// Asks every replica in the cluster to produce an [`crate::Effect::VerifyImage`]. The request may be
@@ -56,6 +58,7 @@ impl Input {
         use Done::{ArchiveRead, Archived, LookedUp, Offloaded};
         use Input::{Abandon, Call, Cut, Disk, StandbyCut, Upgrade, Verify};
         matches!(self, Call(..) | Abandon(_) | Cut(_) | StandbyCut(_) | Verify(_) | Upgrade(_))
+            || matches!(self, Self::StandbyReport(_))
             || self.affects_later_calls()
             || matches!(self, Disk(Archived(..) | LookedUp(_) | ArchiveRead(_) | Offloaded(_)))
     }

@@ -242,6 +242,14 @@ impl ReplicatorProxy {
         self.view.holds_lost_commits
     }
 
+    pub fn is_loss_proved(&self) -> bool {
+        self.view.is_loss_proved
+    }
+
+    pub fn are_all_disks_vouched_for(&self) -> bool {
+        self.view.are_all_disks_vouched_for
+    }
+
     pub fn is_alive(&self, node: NodeId) -> bool {
         self.view.alive.has(node)
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::answer::Relayed;
 use crate::claim::Claims;
-use crate::codec::{decode_exact, decode_first};
+use crate::codec::decode_first;
 use crate::grant::Grant;
 use crate::log_id::LogId;
 use crate::loss::Loss;
@@ -134,6 +134,6 @@ pub fn is_grant_held(node_state: &[u8]) -> bool {
 impl NodeState {
     pub fn decode(bytes: Option<&[u8]>) -> Self {
         let (state, rest): (Self, _) = bytes.map(decode_first).unwrap_or_default();
-        Self { loss: if rest.is_empty() { None } else { decode_exact(rest) }, ..state }
+        Self { loss: (!rest.is_empty()).then(|| Loss::decode(rest)), ..state }
     }
 }

@@ -94,6 +94,9 @@ impl Status {
     /// Part of a line of `waiting_for` that only the node itself can give.
     pub const STUCK_LOG: &str = "to write its log messages";
 
+    /// How the line of `waiting_for` begins that says that no synchronized clock confirms the time.
+    pub const UNSYNCHRONIZED: &str = "the clocks to be synchronized";
+
     /// Whether the ledger has lost a history, and no recovery has announced that. Only those lines have this word.
     pub fn tells_of_a_loss(&self) -> bool {
         self.waiting_for.iter().any(|line| line.contains(" LOST"))

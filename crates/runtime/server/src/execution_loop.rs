@@ -21,6 +21,8 @@ use crate::peers::Peers;
 use crate::supersession::Superseded;
 use crate::verifier::Verifier;
 
+const ASK_CLOCK_EVERY: Time = Time::from_millis(100);
+
 pub(crate) struct ExecutionLoop {
     stage: ExecutionStage,
     started: Instant,
@@ -38,6 +40,8 @@ pub(crate) struct ExecutionLoop {
     is_closed: bool,
     /// The policy against which the pending calls were last checked.
     enforced: Arc<Policy>,
+    /// When to ask whether the clock is synchronized. Once it has been, nobody is asked again.
+    ask_clock_at: Time,
     /// What the API was last told.
     full_queues: FullQueues,
     /// These two are empty between turns, and are kept for their memory.
@@ -69,6 +73,7 @@ impl ExecutionLoop {
             superseded: None,
             is_closed: false,
             enforced: Arc::default(),
+            ask_clock_at: Time::ZERO,
             full_queues: FullQueues::default(),
             work: Vec::new(),
             effects: Vec::new(),
@@ -98,7 +103,8 @@ impl ExecutionLoop {
         let has_input = !work.is_empty();
         work.drain(..).for_each(|work| self.take(work, now));
         self.work = work;
-        self.abandon_revoked_calls(now);
+        self.follow_policy(now);
+        self.watch_the_clock(now);
         if has_input {
             self.iterate(Scope::Intake)?;
         }
@@ -113,6 +119,23 @@ impl ExecutionLoop {
         self.peers.0.releases.require(self.stage.known_rules());
         self.stage.note_turn(self.started.elapsed() - now);
         Ok(())
+    }
+
+    fn watch_the_clock(&mut self, now: Time) {
+        if now < self.ask_clock_at {
+            return;
+        }
+        let answer = crate::is_clock_synchronized();
+        let is_synchronized = matches!(answer, Ok(true));
+        if !is_synchronized && self.ask_clock_at == Time::ZERO {
+            let error = answer.err().map(tracing::field::display);
+            tracing::warn!(
+                error,
+                "this machine's clock is not synchronized, and confirms no time until it is"
+            );
+        }
+        self.stage.note_synchronization(is_synchronized);
+        self.ask_clock_at = if is_synchronized { Time::MAX } else { now + ASK_CLOCK_EVERY };
     }
 
     fn publish_full_queues(&mut self) {
@@ -160,11 +183,14 @@ impl ExecutionLoop {
     /// A node that was out of touch may have accepted calls with a certificate that its peers had
     /// already revoked. It learns that before it has a route again, and must not start them. So the
     /// policy is read after the batches that could bring such a route have been taken.
-    fn abandon_revoked_calls(&mut self, now: Time) {
+    fn follow_policy(&mut self, now: Time) {
         let policy = self.peers.0.gossip.policy();
         if Arc::ptr_eq(&policy, &std::mem::replace(&mut self.enforced, policy.clone())) {
             return;
         }
+        self.stage.expect_standby(
+            policy.standby_of(uuid::Uuid::from_u128(self.stage.ledger_id())).is_some(),
+        );
         let revoked = self.responders.iter().filter(|(_, it)| policy.is_revoked(it.serial()));
         let calls: Vec<_> = revoked.map(|(id, _)| call_in(id)).collect();
         if !calls.is_empty() {

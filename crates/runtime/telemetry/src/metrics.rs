@@ -82,6 +82,11 @@ impl Gauges {
             "1 if the status says that transfers are or may be lost, until a recovery announces that.",
             status.waiting_for.iter().any(|line| line.contains("LOST")).into(),
         );
+        self.one(
+            "clocks_unsynchronized",
+            "1 if holds and deadlines wait, because no synchronized clock confirms the time.",
+            status.waiting_for.iter().any(|line| line.contains(Status::UNSYNCHRONIZED)).into(),
+        );
         self.one("holds_open", "Open holds in this node's replicas.", status.holds.open as f64);
         self.one(
             "holds_overdue_seconds",

@@ -107,6 +107,8 @@ impl World<'_> {
         // No run takes a whole quorum's disks for good, so this is always a false alarm. One that lasts
         // for a moment is enough to make a node withdraw.
         invariant!(self, after.diverged.is_empty(), "p{p}: {who} sees two histories");
+        let is_stopped = self.node(node).is_some_and(|node| node.replicator().is_loss_proved());
+        invariant!(self, !is_stopped || self.has_made_up_a_loss, "{who} has stopped for no loss");
         let is_steady = |it: &ReplicaProbe| {
             it.leads && !it.joint && (it.term, &it.voters) == (after.term, &after.voters)
         };

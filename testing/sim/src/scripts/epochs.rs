@@ -559,6 +559,7 @@ fn epochs_of_a_node_that_nobody_has_compared_are_not_believed(world: &mut World)
         incarnation: 0,
         echo: None,
         is_confirmed: false,
+        is_synchronized: true,
         lacks_time: false,
     };
     let progress = Message::Progress(Box::new(progress), clock);

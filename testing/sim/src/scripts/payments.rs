@@ -37,6 +37,10 @@ scripts![
     one_sites_wrong_clocks_change_no_steps_outcome,
     steps_that_depend_on_the_time_wait_while_every_clock_has_jumped,
     site_that_starts_alone_with_fast_clocks_expires_no_hold,
+    machines_that_all_boot_with_one_wrong_time_expire_no_hold_and_decide_no_deadline,
+    reverted_leader_settles_no_late_payment: ProductionRoles,
+    site_that_was_suspended_with_its_clocks_posts_no_expired_hold: ProductionRoles,
+    payment_that_is_nearly_due_settles_beside_a_wrong_clock_and_a_dead_node: ProductionRoles,
     site_that_starts_fast_beside_a_slow_witness_ends_no_hold_early,
     ledger_of_an_earlier_release_ends_no_hold_early: FirstPayments,
     gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass,
@@ -478,6 +482,96 @@ fn lone_site_that_was_suspended_lets_no_deadline_pass(world: &mut World) {
     world.run(ms(1_500));
     let call = pay_at_within(world, A1, 60_000);
     expect_outcome(world, call, Settled);
+}
+
+fn machines_that_all_boot_with_one_wrong_time_expire_no_hold_and_decide_no_deadline(
+    world: &mut World,
+) {
+    begin_payments_and_quiesce(world);
+    let (id, lead_ms) = (begin(world, 0, &[(1, 10)], 60), world.rng.pick(&[DAY_MS, -DAY_MS]));
+    world.kill(ALL);
+    world.setup.nodes.iter().for_each(|node| world.set_wall_clock(node, lead_ms, 100));
+    world.unsynchronized = ALL;
+    world.run(ms(1_000));
+    world.start(ALL);
+    world.pay_until_settled(A1);
+    let hold = first_step(world, 0, &[(1, 1)], Deadline::default(), 60);
+    let hold = send(world, B1, PaymentCall::Begin(hold));
+    for call in
+        [hold, follow(world, B1, id, POST), pay_within(world, 60_000), pay_within(world, -500)]
+    {
+        world.expect("the call is answered", |world| world.clients.reply(call).is_some());
+        let reply = world.clients.reply(call);
+        check!(
+            matches!(reply, Some(Reply::Retry(_))),
+            "a step that depends on the time gets {reply:?}"
+        );
+    }
+    world.expect_reason(A1, "the clocks to be synchronized");
+    world.synchronize_clocks(ALL);
+    world.run(ms(1_500));
+    for call in [follow(world, B1, id, POST), pay_within(world, 60_000)] {
+        expect_outcome(world, call, Settled);
+    }
+}
+
+#[track_caller]
+fn expect_no_settlement(world: &mut World, call: CallId) {
+    world.expect("the call is answered", |world| world.clients.reply(call).is_some());
+    if !matches!(world.clients.reply(call), Some(Reply::Retry(_))) {
+        check!(outcome(world, call) != Some(Settled), "a step has settled after its time");
+    }
+}
+
+/// Nothing on a1 shows that time has passed, until the other machines' next reports arrive.
+fn reverted_leader_settles_no_late_payment(world: &mut World) {
+    let snapshot = super::duplicates::take_snapshot_after(world, A1, begin_payments_and_quiesce);
+    world.cut(ALL, ALL);
+    world.run(ms(750));
+    super::duplicates::revert(world, snapshot);
+    world.set_wall_clock(A1.id(), -750, 100);
+    world.repair_links();
+    let call = pay_at_within(world, A1, -300);
+    expect_no_settlement(world, call);
+    world.set_wall_clock(A1.id(), 0, 100);
+    super::wide_quorums::let_the_sides_meet(world);
+}
+
+/// The leader's neighbours have lost the same time, and so would vouch for it.
+fn site_that_was_suspended_with_its_clocks_posts_no_expired_hold(world: &mut World) {
+    begin_payments_and_quiesce(world);
+    let id = begin(world, 0, &[(1, 10)], 1);
+    world.run(ms(600));
+    let set_clocks = |world: &mut World, lead_ms, percent: u32| {
+        for node in (A & world.setup.nodes).iter() {
+            world.set_clock_rate(node, percent);
+            world.set_wall_clock(node, lead_ms, percent.into());
+        }
+    };
+    world.cut(ALL, ALL);
+    set_clocks(world, 0, 1);
+    world.pause(A, ms(700));
+    world.run(ms(700));
+    set_clocks(world, -693, 100);
+    world.repair_links();
+    let call = follow(world, A1, id, POST);
+    expect_no_settlement(world, call);
+    set_clocks(world, 0, 100);
+}
+
+fn payment_that_is_nearly_due_settles_beside_a_wrong_clock_and_a_dead_node(world: &mut World) {
+    begin_payments_and_quiesce(world);
+    let lead_ms = world.rng.pick(&[900, -900, DAY_MS]);
+    world.kill(B2);
+    world.set_wall_clock(B2.id(), lead_ms, 100);
+    world.start(B2);
+    world.reach("the cluster is back to normal", World::is_normal);
+    for dead in [Nodes::default(), B3] {
+        world.kill(dead);
+        let call = pay_at_within(world, A2, 500);
+        expect_outcome(world, call, Settled);
+    }
+    world.set_wall_clock(B2.id(), 0, 100);
 }
 
 fn many_holds_expire_at_once_in_an_idle_cluster(world: &mut World) {

@@ -79,7 +79,7 @@ fn expect_one_side_at_most(world: &mut World, has_first_settled: bool, gateway: 
 }
 
 /// The reverted process may exit when it meets the first side. The simulator counts its disk as bad until it has restarted.
-fn let_the_sides_meet(world: &mut World) {
+pub fn let_the_sides_meet(world: &mut World) {
     world.heal();
     world.wait_about_a_second();
     world.restart(world.duplicated);

@@ -216,12 +216,13 @@ impl FeedScan {
                             return Some(ScanResult::CursorLost);
                         }
                     }
+                    // A recovery or a restore has lost that cut-off, and its number was reused. The reader
+                    // would take the day for finished without this posting. Even a scan that takes nothing
+                    // must say so, or the reader would get a cursor of this ledger that seems to prove a loss.
+                    if first >= after.count && cutoff <= completed {
+                        return Some(ScanResult::CursorLost);
+                    }
                     if (after.count..end).contains(&first) {
-                        // A recovery or a restore has lost that cut-off, and its number was reused.
-                        // The reader would take the day for finished without this posting.
-                        if cutoff <= completed {
-                            return Some(ScanResult::CursorLost);
-                        }
                         excerpt.items.push(item);
                     }
                 }

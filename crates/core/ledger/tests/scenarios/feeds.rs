@@ -334,6 +334,8 @@ fn a_reader_that_completed_a_cutoff_which_was_then_lost_is_told_so() {
     restored.pay([3], 1, 2);
     restored.cut_off(2);
     assert!(is_lost(&restored), "the new cut-off 1 has a posting that the reader lacks");
+    let (without_room, _) = restored.answer(FeedRequest { room: 0, share: 0, ..request });
+    assert!(matches!(without_room, ScanResult::CursorLost), "a full page hides the loss");
 }
 
 #[test]

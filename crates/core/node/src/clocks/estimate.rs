@@ -10,7 +10,7 @@
 use std::cmp::min_by_key;
 
 use ledger::{PaymentStep, StepAction, StepRequest, Timestamp};
-use service::NodeStatus;
+use service::{NodeStatus, Status};
 
 use super::{LEAD_MAX_MS, later};
 use crate::Time;
@@ -190,6 +190,11 @@ fn middle<'a>(mut sorted: impl Iterator<Item = &'a Heard> + Clone) -> Option<(Ti
     Some((sorted.nth(count.checked_sub(1)? / 2)?.time, count))
 }
 
+/// The step's deadline, or the expiry of the hold that it ends.
+pub(super) fn time_limit(StepRequest { step, basis, .. }: &StepRequest) -> Option<Timestamp> {
+    step.deadline().or(basis.filter(|_| step.ends_a_hold()).and_then(|basis| basis.expires))
+}
+
 /// It is not known whether a time in this span has passed, or the ledger would wrongly say that it has.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) struct Doubt {
@@ -204,6 +209,7 @@ pub(super) enum Cause {
     LedgerIsAhead,
     ReportsAreSlow,
     StepWasFollowed,
+    Unsynchronized,
 }
 
 impl Doubt {
@@ -214,7 +220,10 @@ impl Doubt {
         // A hold that began at too early a time would expire as soon as the clocks were set right.
         matches!(step.action, StepAction::Hold(..))
             && self.span.is_disputed()
-            && matches!(self.cause, Cause::SitesDisagree | Cause::ClocksJumped)
+            && matches!(
+                self.cause,
+                Cause::SitesDisagree | Cause::ClocksJumped | Cause::Unsynchronized
+            )
             || step.deadline().or(expires).is_some_and(is_in_span)
     }
 
@@ -222,8 +231,8 @@ impl Doubt {
         time <= self.span.latest
     }
 
-    pub fn concerns_request(self, StepRequest { step, basis, .. }: &StepRequest) -> bool {
-        self.concerns(step, basis.filter(|_| step.ends_a_hold()).and_then(|it| it.expires))
+    pub fn concerns_request(self, request: &StepRequest) -> bool {
+        self.concerns(&request.step, time_limit(request))
     }
 
     pub fn is_reported(&self) -> bool {
@@ -244,8 +253,12 @@ impl Doubt {
                 "a prompt report of another location's clock; they take {seconds} s, so steps whose time is that near get retry, and holds end that much later"
             ),
             Cause::StepWasFollowed => format!(
-                "a step of the clocks to be undone or confirmed; it may put the time up to {} ms ahead, so steps that are late by less get retry, and holds end that much later. If the clocks are right, restart each data node in turn",
+                "a step of the clocks to be undone or confirmed; it may put the time up to {} ms ahead, so steps that are late by less get retry, and holds end that much later. If the clocks are right, this ends by itself",
                 self.span.width_ms()
+            ),
+            Cause::Unsynchronized => format!(
+                "{}; most have not been since their nodes started, so holds, and steps with a deadline or an expiry, get retry, and settlement times are early",
+                Status::UNSYNCHRONIZED
             ),
             Cause::LedgerIsAhead => format!(
                 "the clocks to reach the ledger's time, which is {seconds} s ahead; steps whose time lies in between get retry"

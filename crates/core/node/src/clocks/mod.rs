@@ -9,13 +9,16 @@
 //! ahead of a right one. That needs a second clock, so a leader that has heard none has no time.
 //!
 //! Invariant: the same holds for one site's clocks (`estimate`), even if that site serves alone (`witness`),
-//! and for any number of clocks that jump while their nodes run (`steady`).
+//! for any number of clocks that jump while their nodes run (`steady`), and for any number that start without being
+//! synchronized (`synchronized`).
 //!
 //! Invariant: a leader logs no step whose outcome depends on the [`Doubt`] that it has as it chooses the
 //! entry's time. A gateway's doubt only spares the caller the wait.
 
 mod estimate;
+mod probes;
 mod steady;
+mod synchronized;
 mod unchecked;
 mod witness;
 
@@ -27,7 +30,9 @@ use service::NodeStatus;
 
 pub(crate) use self::estimate::Doubt;
 use self::estimate::{Cause, Estimate, Heard, TOLERANCE_MS};
+use self::probes::Answer;
 use self::steady::{STEP_MAX_MS, SteadyClock};
+use self::synchronized::Synchronization;
 pub(crate) use self::unchecked::{Batch, UncheckedSteps};
 use self::witness::{Agreement, CarriedTime};
 use crate::{ClockReport, Time};
@@ -62,6 +67,11 @@ pub(crate) struct Clocks {
     /// It is changed to make every echo that is on its way useless.
     incarnation: u64,
     steady: Option<SteadyClock>,
+    synchronization: Synchronization,
+    /// The latest time that has certainly passed, and when it had.
+    past: (Timestamp, Time),
+    /// The latest answer to a probe from each node of the other site.
+    answers: BTreeMap<NodeId, Answer>,
     own: Option<(NodeId, Reading)>,
     /// The peers' prompt reports, and the slow ones with their round trips.
     readings: BTreeMap<NodeId, Reading>,
@@ -133,13 +143,14 @@ struct Reading {
     wall_clock: Timestamp,
     steady_clock: Timestamp,
     is_confirmed: bool,
+    is_synchronized: bool,
     heard_at: Time,
 }
 
 impl Reading {
     fn of(report: ClockReport, heard_at: Time) -> Self {
-        let ClockReport { wall_clock, steady_clock, is_confirmed, .. } = report;
-        Self { wall_clock, steady_clock, is_confirmed, heard_at }
+        let ClockReport { wall_clock, steady_clock, is_confirmed, is_synchronized, .. } = report;
+        Self { wall_clock, steady_clock, is_confirmed, is_synchronized, heard_at }
     }
 
     fn jump_ms(&self) -> u64 {
@@ -192,6 +203,9 @@ impl Clocks {
 
     pub fn note_ledger_time(&mut self, time: Timestamp) {
         self.ledger_time = time;
+        if let Some((_, own)) = self.own {
+            self.note_past_time(time, own.heard_at);
+        }
     }
 
     /// Notes this node's own wall clock, in every iteration.
@@ -213,14 +227,21 @@ impl Clocks {
             wall_clock,
             steady_clock: steady.time(),
             is_confirmed: self.is_confirmed,
+            is_synchronized: self.synchronization != Synchronization::Lacking,
             heard_at: now,
         };
         if reading.has_jumped() && self.readings.values().any(Reading::has_jumped) {
             steady.note_shared_step();
         }
-        if reading.has_jumped()
-            && let Some(time) = self.confirmation_of(reading).or_else(|| self.witness_to(reading))
-        {
+        let correction = if self.synchronization == Synchronization::JustReached {
+            self.synchronization = Synchronization::Reached;
+            Some(wall_clock)
+        } else if reading.has_jumped() {
+            self.confirmation_of(reading).or_else(|| self.witness_to(reading))
+        } else {
+            None
+        };
+        if let Some(time) = correction {
             self.steady.iter_mut().for_each(|steady| steady.set(time));
             (self.corrected_at, self.forgot_at) = (now, None);
             self.carried.forget();
@@ -425,14 +446,14 @@ impl Clocks {
         self.all().filter(|it| !self.own_site.has(it.0))
     }
 
-    /// A step that arrived after this must wait for the witness's next answer. A lone site's machines may have
-    /// been suspended with both their clocks, and nothing else would show that its deadline has passed.
-    pub fn checked_until(&self) -> Time {
-        if self.needs_other_site || self.witness.is_none() && self.other_site().next().is_some() {
-            Time::MAX
-        } else {
-            self.answered_until
-        }
+    /// Whether it is the witness whose clock shows that this machine was suspended, and not the other site's.
+    fn is_checked_by_witness(&self) -> bool {
+        !self.needs_other_site && (self.witness.is_some() || self.other_site().next().is_none())
+    }
+
+    /// A step that is being held, and that arrived after this, must wait for the next answer.
+    fn checked_until(&self) -> Time {
+        if self.is_checked_by_witness() { self.answered_until } else { self.probed_until() }
     }
 
     pub fn question(&self, now: Time) -> Option<ClockReport> {
@@ -507,6 +528,7 @@ impl Clocks {
             wall_clock,
             steady_clock: self.steady.as_ref().map_or(wall_clock, SteadyClock::time),
             is_confirmed: self.is_confirmed,
+            is_synchronized: self.synchronization == Synchronization::Reached,
             sent_at: now,
             incarnation: self.incarnation,
             echo,
@@ -550,6 +572,7 @@ impl Clocks {
 
     pub fn expire(&mut self, now: Time) {
         self.witness.take_if(|(reading, _)| now >= reading.heard_at + READING_EXPIRES_AFTER);
+        self.answers.retain(|_, answer| now < answer.heard_at + READING_EXPIRES_AFTER);
         self.readings.retain(|_, reading| now < reading.heard_at + READING_EXPIRES_AFTER);
         self.slow_readings.retain(|_, (reading, _)| now < reading.heard_at + READING_EXPIRES_AFTER);
     }
@@ -593,7 +616,8 @@ impl Clocks {
 
     /// The time for an entry that this node logs now.
     pub fn entry_time(&self, now: Time) -> Option<Timestamp> {
-        self.give_a_time(now).then(|| self.time_by_readings(now))?
+        let time = self.give_a_time(now).then(|| self.time_by_readings(now))??;
+        Some(self.unsynchronized_doubt(now).map_or(time, |doubt| doubt.span.earliest))
     }
 
     fn time_by_readings(&self, now: Time) -> Option<Timestamp> {
@@ -609,6 +633,9 @@ impl Clocks {
     }
 
     fn doubt(&self, now: Time) -> Option<Doubt> {
+        if let Some(doubt) = self.unsynchronized_doubt(now) {
+            return Some(doubt);
+        }
         let (estimate, cause) = self.estimate(now)?;
         let cause = if estimate.is_disputed() { cause } else { Cause::LedgerIsAhead };
         let span = Estimate { latest: estimate.latest.max(self.ledger_time), ..estimate };
@@ -616,7 +643,7 @@ impl Clocks {
     }
 
     /// The same, or else a slight doubt that begins at the time for an entry. Either is widened to the times
-    /// that slow reports, or a step that was followed, leave possible.
+    /// that a probe, slow reports, or a step that was followed, leave possible.
     pub fn doubt_for_steps(&self, now: Time) -> Option<Doubt> {
         let dispute = self.doubt(now);
         let Some(time) = self.entry_time(now) else { return dispute };
@@ -628,6 +655,9 @@ impl Clocks {
             let span = doubt.map_or(span, |it| it.span).with(earliest).with(latest);
             doubt = Some(Doubt { span, cause: dispute.map_or(cause, |it| it.cause) });
         };
+        if let Some(latest) = self.later_time_elsewhere(time, now) {
+            widen(time, latest, Cause::SitesDisagree);
+        }
         if let Some(earliest) = self.steady.as_ref().and_then(SteadyClock::time_without_steps) {
             widen(earliest, time.max(self.ledger_time), Cause::StepWasFollowed);
         }

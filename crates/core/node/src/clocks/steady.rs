@@ -5,7 +5,8 @@
 //! only slowly, and only while no other clocks speak against that.
 //!
 //! A small step that the other clocks have taken too may have set them right or wrong, and nothing will ever
-//! show which. It is followed, but the time without it stays possible.
+//! show which. It is followed, but the time without it stays possible until the clocks have kept the new time for
+//! [`STEP_STANDS_AFTER`]. If that lasted for ever, right clocks would end every hold late.
 
 use ledger::Timestamp;
 
@@ -16,21 +17,26 @@ use crate::Time;
 pub(super) const STEP_MAX_MS: u64 = 2_000;
 /// The steady clock gains or loses at most one part in this many. A sound clock drifts far less.
 const SLEW: i128 = 1_000;
+/// A step counts for good once it has been followed to its end, and nobody has undone it for this long.
+const STEP_STANDS_AFTER: Time = Time::from_secs(600);
 const NS_PER_MS: i128 = 1_000_000;
 
 pub(super) struct SteadyClock {
     unix_ns: i128,
     /// The two clocks at the last reading.
     last: (Timestamp, Time),
-    /// Whether it has yet to catch up with a step that another clock took too, and what it has gained by such steps.
+    /// Whether it has yet to catch up with a step that another clock took too, and what it has gained or lost since
+    /// the first such step that does not stand yet. A step that undoes another leaves nothing.
     follows_a_step: bool,
     followed_ns: i128,
+    /// When those steps will stand.
+    stands_at: Time,
 }
 
 impl SteadyClock {
     pub fn new(wall_clock: Timestamp, now: Time) -> Self {
         let (unix_ns, last) = (ns(wall_clock), (wall_clock, now));
-        Self { unix_ns, last, follows_a_step: false, followed_ns: 0 }
+        Self { unix_ns, last, follows_a_step: false, followed_ns: 0, stands_at: Time::ZERO }
     }
 
     pub fn time(&self) -> Timestamp {
@@ -49,7 +55,7 @@ impl SteadyClock {
 
     /// Takes a time that other clocks have confirmed.
     pub fn set(&mut self, time: Timestamp) {
-        (self.unix_ns, self.follows_a_step, self.followed_ns) = (ns(time), false, 0);
+        *self = Self { last: self.last, ..Self::new(time, Time::ZERO) };
     }
 
     pub fn advance(&mut self, wall_clock: Timestamp, now: Time, may_follow: bool) {
@@ -64,9 +70,13 @@ impl SteadyClock {
         if may_follow && wall_clock.0.abs_diff(self.time().0) <= STEP_MAX_MS {
             let gain = (ns(wall_clock) - self.unix_ns).clamp(-elapsed_ns / SLEW, elapsed_ns / SLEW);
             self.unix_ns += gain;
+            self.followed_ns += gain;
             if self.follows_a_step {
-                self.followed_ns = (self.followed_ns + gain).max(0);
+                self.stands_at = now + STEP_STANDS_AFTER;
             }
+        }
+        if now >= self.stands_at {
+            self.followed_ns = 0;
         }
         self.follows_a_step &= wall_clock.0.abs_diff(self.time().0) > 1;
     }

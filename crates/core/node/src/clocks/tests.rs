@@ -6,8 +6,13 @@ const LEADER: NodeId = NodeId(0);
 impl Clocks {
     /// Takes the reading of a clock that has never jumped.
     fn note(&mut self, node: NodeId, wall_clock: Timestamp, now: Time) {
-        let reading =
-            Reading { wall_clock, steady_clock: wall_clock, is_confirmed: false, heard_at: now };
+        let reading = Reading {
+            wall_clock,
+            steady_clock: wall_clock,
+            is_confirmed: false,
+            is_synchronized: true,
+            heard_at: now,
+        };
         if node == LEADER {
             (self.own, self.steady) =
                 (Some((node, reading)), Some(SteadyClock::new(wall_clock, now)));
@@ -960,6 +965,111 @@ fn correcting_a_clock_does_not_let_the_others_wrong_time_past_the_witness() {
         assert!(cluster.nodes.iter().flatten().all(|it| it.entry_time(cluster.now) <= bound));
     }
     cluster.expect(0, None);
+}
+
+#[test]
+fn holds_end_on_time_once_a_small_jump_back_of_every_clock_has_been_undone() {
+    let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::start([0; 6]) };
+    for lead_ms in [-600, 0] {
+        cluster.leads_ms = [lead_ms; 6];
+        cluster.run_for(240 * 20);
+    }
+    cluster.expect(0, None);
+    assert_eq!(cluster.doubts(), []);
+}
+
+#[test]
+fn holds_end_on_time_without_a_restart_after_a_small_correction_of_every_clock() {
+    let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::start([0; 6]) };
+    cluster.nodes.fill_with(|| Some(Clocks::new(2)));
+    cluster.leads_ms = [-400; 6];
+    cluster.run();
+    cluster.leads_ms = [0; 6];
+    cluster.run_for(400 * 20);
+    assert_eq!(cluster.doubts().len(), 6, "the step may have been wrong");
+    cluster.run_for(610 * 20);
+    cluster.expect(0, None);
+    assert_eq!(cluster.doubts(), []);
+}
+
+impl Cluster {
+    /// Every machine boots with these errors, a minute after the ledger's last entry. The witness's is the last.
+    fn boot_unsynchronized(leads_ms: [i64; 6], witness_lead_ms: i64) -> Self {
+        let mut cluster =
+            Self { leads_ms, witness_lead_ms: Some(witness_lead_ms), ..Self::start([0; 6]) };
+        let (last, now) = (Timestamp(cluster.true_time().0 - 60_000), cluster.now);
+        for clocks in cluster.nodes.iter_mut().flatten().chain([&mut cluster.witness]) {
+            *clocks = Clocks::new(2);
+            clocks.note_synchronization(false);
+            clocks.note_past_time(last, now);
+        }
+        cluster
+    }
+
+    fn synchronize(&mut self, nodes: std::ops::Range<usize>) {
+        for node in nodes {
+            self.leads_ms[node] = 0;
+            self.nodes[node].iter_mut().for_each(|clocks| clocks.note_synchronization(true));
+        }
+    }
+}
+
+#[test]
+fn clocks_that_all_boot_with_one_wrong_time_move_no_time_until_they_are_synchronized() {
+    for lead in [DAY, 900, -900, -30_000] {
+        let mut cluster = Cluster::boot_unsynchronized([lead; 6], lead);
+        cluster.expect(-60_000, Some(Cause::Unsynchronized));
+        cluster.synchronize(0..1);
+        cluster.expect_no_early_ending();
+        cluster.synchronize(1..6);
+        cluster.expect(0, None);
+        assert_eq!(cluster.doubts(), []);
+    }
+}
+
+#[test]
+fn unsynchronized_clocks_do_not_outvote_a_synchronized_one() {
+    let mut cluster = Cluster::boot_unsynchronized([DAY; 6], 0);
+    cluster.witness.note_synchronization(true);
+    cluster.expect_no_early_ending();
+    let mut cluster = Cluster::boot_unsynchronized([DAY; 6], DAY);
+    cluster.synchronize(5..6);
+    cluster.expect(-60_000, Some(Cause::Unsynchronized));
+}
+
+#[test]
+fn one_synchronized_clock_confirms_the_others_that_agree_with_it() {
+    let mut cluster = Cluster::boot_unsynchronized([0; 6], 0);
+    cluster.expect(-60_000, Some(Cause::Unsynchronized));
+    cluster.synchronize(5..6);
+    cluster.expect(0, None);
+}
+
+/// Node 0 leads. Returns the latest time that it takes for possible after these answers of nodes 3 to 5, as a lead
+/// on its own time, or `None` if it waits for more.
+fn lead_after_probe(leads_ms: &[i64]) -> Option<u64> {
+    let mut cluster = Cluster::start([0; 6]);
+    let (now, time) = (cluster.now, cluster.true_time());
+    let leader = cluster.nodes[0].as_mut().unwrap();
+    for ((node, probe), &lead) in Vec::from_iter(leader.probes(now)).into_iter().zip(leads_ms) {
+        leader.receive_probe_answer(
+            node,
+            probe,
+            Timestamp(time.0.saturating_add_signed(lead)),
+            now,
+        );
+    }
+    let lead = leader.doubt_for_steps(now).map_or(0, |doubt| doubt.span.latest.0 - time.0);
+    (leader.probed_until() == now).then_some(lead)
+}
+
+#[test]
+fn one_wrong_answer_to_a_probe_neither_hides_lost_time_nor_causes_doubt() {
+    assert_eq!(lead_after_probe(&[0]), None);
+    assert_eq!(lead_after_probe(&[750, 750]), Some(750));
+    assert_eq!(lead_after_probe(&[-30_000, 750]), Some(750));
+    assert_eq!(lead_after_probe(&[750, 0]), Some(0));
+    assert_eq!(lead_after_probe(&[DAY, 20]), Some(0));
 }
 
 mod known_issues {

@@ -1,13 +1,20 @@
-//! Holds back a lone site's steps that depend on the time, until the witness has been asked for its clock.
+//! Holds back the steps that depend on the time, until another location has been asked for its clock.
+//!
+//! A machine may have been suspended with both its clocks, and nothing else would show that a deadline has passed.
+//! A lone site asks the witness before every such step, since all its machines may have been. While both sites serve,
+//! only a step that is nearly due waits: see `probes`.
 //!
 //! To the rest of the node that is a delay in the network.
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 
-use ledger::{Command, PartitionId, PaymentRequest, StepAction};
+use ledger::{Command, PartitionId, PaymentRequest, StepAction, Timestamp};
+use replication::NodeId;
 
+use super::estimate::time_limit;
 use super::{ASK_WITNESS_EVERY, Clocks};
-use crate::{CheckValue, ClockReport, Time};
+use crate::{CheckValue, Message, Time};
 
 const ASK_EVERY: Time = Time::from_millis(1);
 
@@ -21,9 +28,15 @@ pub(crate) struct UncheckedSteps {
 }
 
 impl UncheckedSteps {
-    /// Returns the batch, unless it must wait: see [`Clocks::checked_until`].
+    /// Returns the batch, unless it must wait.
     pub fn pass(&mut self, batch: Batch, clocks: &Clocks, now: Time) -> Option<Batch> {
-        if now < clocks.checked_until() || !batch.1.iter().any(depends_on_the_time) {
+        let must_wait = if clocks.is_checked_by_witness() {
+            batch.1.iter().any(depends_on_the_time)
+        } else {
+            let time = LazyCell::new(|| clocks.entry_time(now));
+            batch.1.iter().filter_map(limit_of).any(|limit| Clocks::is_near(*time, limit))
+        };
+        if !must_wait {
             return Some(batch);
         }
         self.batches.push_back((now, batch));
@@ -39,24 +52,38 @@ impl UncheckedSteps {
         Some(self.batches.pop_front_if(|(at, _)| *at <= clocks.checked_until())?.1)
     }
 
-    pub fn question(&mut self, clocks: &Clocks, now: Time) -> Option<ClockReport> {
-        let is_repeat = self.batches.back()?.0 <= self.asked_at;
+    /// The questions that are due, each with its receiver.
+    pub fn questions(
+        &mut self,
+        clocks: &Clocks,
+        witness: NodeId,
+        now: Time,
+    ) -> Vec<(NodeId, Message)> {
+        let Some(&(newest, _)) = self.batches.back() else { return Vec::new() };
+        let is_repeat = newest <= self.asked_at;
         if now < self.asked_at + if is_repeat { ASK_WITNESS_EVERY } else { ASK_EVERY } {
-            return None;
+            return Vec::new();
         }
         self.asked_at = now;
-        clocks.question(now)
+        if clocks.is_checked_by_witness() {
+            Vec::from_iter(clocks.question(now).map(|question| (witness, Message::Clock(question))))
+        } else {
+            clocks.probes(now).map(|(node, probe)| (node, Message::ClockProbe(probe))).collect()
+        }
+    }
+}
+
+/// The deadline or the expiry on which the command's outcome depends.
+fn limit_of(command: &Command) -> Option<Timestamp> {
+    match (command, command.payment()) {
+        (Command::Mandate(mandate), _) => mandate.approval.map(|approval| approval.expires),
+        (_, Some(PaymentRequest::Step(request))) => time_limit(request),
+        _ => None,
     }
 }
 
 fn depends_on_the_time(command: &Command) -> bool {
-    match (command, command.payment()) {
-        (Command::Mandate(mandate), _) => mandate.approval.is_some(),
-        (_, Some(PaymentRequest::Step(it))) => {
-            it.step.deadline().is_some()
-                || it.step.ends_a_hold()
-                || matches!(it.step.action, StepAction::Hold(..))
-        }
-        _ => false,
-    }
+    limit_of(command).is_some()
+        || matches!(command.payment(), Some(PaymentRequest::Step(request))
+            if request.step.ends_a_hold() || matches!(request.step.action, StepAction::Hold(..)))
 }

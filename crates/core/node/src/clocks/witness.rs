@@ -86,7 +86,7 @@ impl Agreement {
         if !agrees(Reading::of(question, own.heard_at).believed()) {
             // That node has kept running too, so it may be the witness that has moved.
             self.own.take_if(|_| self.askers.get(&from) == Some(&question.incarnation));
-        } else if question.is_confirmed {
+        } else if question.is_confirmed && (question.is_synchronized || own.is_synchronized) {
             self.own = Some(own);
             self.askers.insert(from, question.incarnation);
         }

@@ -19,7 +19,7 @@ use replication::{DrainState, Location, NodeId};
 
 use self::comparison::Comparison;
 use crate::clocks::Clocks;
-use crate::message::{Delivery, EpochGoals, Message, Progress, ReplicaProgress, Stream};
+use crate::message::{Delivery, EpochGoals, Message, Progress, ReplicaProgress, Resumed, Stream};
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
 use crate::replica::Replicas;
@@ -33,6 +33,8 @@ const IN_FLIGHT_MAX: u64 = 512;
 #[derive(Default)]
 pub(crate) struct Exchange {
     pub goals: EpochGoals,
+    /// What this node's progress says of that.
+    pub resumed: Resumed,
     peers: BTreeMap<NodeId, Peer>,
     /// For each of the last few ticks, oldest first: how far each partition's foremost replica was.
     frontiers: VecDeque<Vec<Step>>,
@@ -186,6 +188,7 @@ impl Exchange {
                 let others = candidates.clone().filter(|it| it.0 != me && Some(it.0) != chosen);
                 self.checkers.extend(others.min_by_key(drawbacks).map(|it| (partition, it.0)));
             }
+            outbox.running[partition.index()] = candidates.clone().map(|(node, _)| node).collect();
             let fit = candidates.filter(|it| drawbacks(it) == (None, 0, false, false));
             let further = &mut outbox.further[partition.index()];
             further.clear();
@@ -228,8 +231,13 @@ impl Exchange {
             };
             let checked = self.checkers.iter().filter(|it| it.1 == node).map(|it| &it.0);
             let subscriptions = answers_from.iter().chain(checked).flat_map(streams_from).collect();
-            let progress =
-                Progress { goals: self.goals, replicas: own.clone(), answers_from, subscriptions };
+            let progress = Progress {
+                goals: self.goals,
+                replicas: own.clone(),
+                answers_from,
+                subscriptions,
+                resumed: self.resumed.clone(),
+            };
             let Peer { told, relies, .. } = self.peers.entry(node).or_default();
             // A distant node only compares this one's progress with its own site's, until either relies on the other.
             let are_linked =

@@ -85,6 +85,7 @@ impl ExecutionStage {
             }
             Input::Verify(id) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Verify(id)),
             Input::Upgrade(to) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Upgrade(to)),
+            Input::StandbyReport(report) => self.hear_standby(&report),
             Input::Disk(done) => self.disk_done(done),
             Input::DiskSpace(space) => {
                 let Self { reserve, replicator, outbox, .. } = self;
@@ -196,6 +197,14 @@ impl ExecutionStage {
                 }
             }
             Message::Clock(_) => {}
+            Message::ClockProbe(probe) => {
+                if let Some(time) = self.clocks.time_for_a_probe(outbox.now) {
+                    outbox.send(from, Message::ProbeAnswer(probe, time))
+                }
+            }
+            Message::ProbeAnswer(probe, time) => {
+                self.clocks.receive_probe_answer(from, probe, time, outbox.now)
+            }
             Message::Response(barrier, Response::Barrier(epoch), _) => {
                 outbox.barrier_committed(barrier, epoch)
             }
@@ -228,6 +237,7 @@ impl ExecutionStage {
         for (partition, replica) in &mut self.replicas {
             replica.set_answering(from, progress.answers_from.contains(partition));
         }
+        self.resumption.hear(&progress.resumed);
         self.exchange.receive(from, progress, self.outbox.now);
     }
 

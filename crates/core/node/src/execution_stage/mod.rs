@@ -2,6 +2,7 @@
 //! entries. `step` and `take` hand each input to the part that it is for, and `poll` runs the parts
 //! and collects their effects.
 
+mod evidence;
 mod fetches;
 mod hosted_partitions;
 mod inputs;
@@ -9,7 +10,7 @@ mod poll;
 
 use std::sync::Arc;
 
-use ledger::{BackupCut, Epoch, Executor, Partition, PartitionId, Rules};
+use ledger::{BackupCut, Epoch, Executor, Partition, PartitionId, Rules, Timestamp};
 use replication::{Overview, Topology};
 use service::Status;
 
@@ -23,6 +24,7 @@ use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
 use crate::replica::{Replica, Replicas, RunSideBySide};
 use crate::reserve::Reserve;
+use crate::resumption::Resumption;
 use crate::status::{self, StateTransfers};
 use crate::utilisation::Utilisation;
 use crate::{Config, Input, Time, ToExecution, Tuning, fallback_tracker};
@@ -44,6 +46,9 @@ pub struct ExecutionStage {
     /// The partitions that have moved off this node, and whose replicas have yet to be dropped.
     leaving: Vec<PartitionId>,
     gateway: Gateway,
+    resumption: Resumption,
+    /// Whether this node has itself found a proof of a loss, which replication's view may not show yet.
+    has_proved_a_loss: bool,
     state_transfers: StateTransfers,
     wanted_fetches: Vec<fetches::WantedFetch>,
     reserve: Reserve,
@@ -77,6 +82,11 @@ impl ExecutionStage {
             |id| (id, replica(Partition::with_dedup_window(id, config.placement, dedup_window)));
         let mut replicas: Replicas =
             config.partitions_held(replicator.topology()).map(empty).collect();
+        let mut clocks = Clocks::new(incarnation);
+        if checkpoints.is_empty() {
+            // A new ledger has no time yet, but its ID is a UUIDv7, which begins with the time of its making.
+            clocks.note_past_time(Timestamp((config.ledger_id >> 80) as u64), now);
+        }
         for Checkpoint { ledger, .. } in checkpoints {
             replicas.entry(ledger.id()).and_modify(|empty| *empty = replica(ledger));
         }
@@ -87,11 +97,16 @@ impl ExecutionStage {
             reported_rules: None,
             run_side_by_side,
             exchange: Exchange::default(),
-            clocks: Clocks::new(incarnation),
+            clocks,
             unchecked_steps: UncheckedSteps::default(),
             announced: Epoch::default(),
             leaving: Vec::new(),
             gateway: Gateway::new(config.me, incarnation, config.placement),
+            resumption: Resumption::new(
+                config.placement.all().count(),
+                config.tuning.await_followers_for,
+            ),
+            has_proved_a_loss: false,
             state_transfers: StateTransfers::default(),
             wanted_fetches: Vec::new(),
             reserve: Reserve::default(),
@@ -113,6 +128,9 @@ impl ExecutionStage {
         let mut status =
             status::status(overview, state_transfers, clocks, topology, config.me, outbox.now);
         self.reserve.add_to(&mut status, topology, outbox);
+        if config.me != topology.witness() && !self.replicator.is_loss_proved() {
+            self.resumption.add_to(&mut status, outbox.now);
+        }
         self.offloading.add_to(&mut status, topology, outbox.now);
         for ledger in self.replicas.values().map(Replica::ledger) {
             let overdue = ledger.next_expiry().map_or(0, |it| ledger.time().0.saturating_sub(it.0));
@@ -157,6 +175,12 @@ impl ExecutionStage {
         self.replicas.get(&partition)?.backup_cut()
     }
 
+    /// Says whether the wall clock has been synchronized since the start. If it has not, call this before the first
+    /// poll, and again once it has.
+    pub fn note_synchronization(&mut self, is_synchronized: bool) {
+        self.clocks.note_synchronization(is_synchronized);
+    }
+
     /// Reports how long the caller has just spent in this stage, which has no clock to tell.
     pub fn note_turn(&mut self, took: Time) {
         self.utilisation.note_turn(took);
@@ -165,6 +189,10 @@ impl ExecutionStage {
     /// The calls that should be refused before they reach this stage, as of the last poll.
     pub fn full_queues(&mut self) -> FullQueues {
         self.gateway.full_queues(&self.config, self.outbox.now)
+    }
+
+    pub fn ledger_id(&self) -> u128 {
+        self.config.ledger_id
     }
 
     pub fn tuning(&self) -> &Tuning {

@@ -109,8 +109,10 @@ impl ExecutionStage {
         while let Some(batch) = self.unchecked_steps.release(&self.clocks) {
             self.receive_commands(batch);
         }
-        if let Some(question) = self.unchecked_steps.question(&self.clocks, self.outbox.now) {
-            self.outbox.send(self.replicator.topology().witness(), Message::Clock(question));
+        let witness = self.replicator.topology().witness();
+        for (to, question) in self.unchecked_steps.questions(&self.clocks, witness, self.outbox.now)
+        {
+            self.outbox.send(to, question);
         }
     }
 
@@ -200,9 +202,11 @@ impl ExecutionStage {
         self.clocks.note_role(leads, self.outbox.now);
         self.clocks.warn_of_skew(self.config.me, self.outbox.now);
         let load = self.utilisation.take_load(self.outbox.now);
+        self.review_resumption();
+        let service = self.service();
         let Self { replicas, replicator, config, outbox, .. } = self;
         replicas.values_mut().for_each(|replica| {
-            replica.tick(replicator, &self.clocks, load, &config.tuning, outbox)
+            replica.tick(replicator, &self.clocks, load, service, &config.tuning, outbox)
         });
         if config.me != replicator.topology().witness() && !replicator.holds_lost_commits() {
             replicas.values().for_each(|replica| self.exchange.goals.raise(replica.goals()));
@@ -266,6 +270,7 @@ impl ExecutionStage {
     /// do, or the budget is spent.
     fn deliver_local(&mut self) {
         loop {
+            self.follow_evidence();
             self.gateway.start_waiting_calls(&self.config, &mut self.outbox);
             let len = self.outbox.local.len().min(self.local_budget);
             if len == 0 {

@@ -114,8 +114,12 @@ impl Task {
                 partition: placement.of_account(account),
             }),
             Call::Lookup(id) => Ok(Self::query(Lookup::new(id, caller, *placement))),
-            Call::Feed(query) => Ok(Self::query(Feed::new(query, caller, *placement)?)),
-            Call::LiveFeed(query) => Ok(Self::query(Feed::new(query, caller, *placement)?.live())),
+            Call::Feed(query) => {
+                Ok(Self::query(Feed::new(query, caller, *placement, config.ledger_id)?))
+            }
+            Call::LiveFeed(query) => {
+                Ok(Self::query(Feed::new(query, caller, *placement, config.ledger_id)?.live()))
+            }
             Call::Statement(query) => Ok(Self::query(Statement::new(*query, caller, config)?)),
             Call::OpenAccounts(openings, _) if openings.is_empty() => {
                 Err(Reply::Opened(Vec::new()))

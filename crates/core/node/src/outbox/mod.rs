@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
 use ledger::{CallRef, Command, Epoch, PartitionId, Timestamp};
-use replication::{NodeId, Route};
+use replication::{NodeId, NodeSet, Proof, Route};
 
 pub(crate) use self::barriers::Barriers;
 use crate::clocks::Doubt;
@@ -24,15 +24,23 @@ const FULL_BATCH_WEIGHT: usize = 1024;
 
 /// Which replica of a partition is asked, by its place among those that are fit to answer.
 #[derive(Clone, Copy)]
-pub(crate) struct Source(usize);
+pub(crate) struct Source {
+    place: usize,
+    other_than: Option<NodeId>,
+}
 
 impl Source {
-    const NEAREST: Self = Self(0);
+    const NEAREST: Self = Self { place: 0, other_than: None };
 
     /// The source for a scan whose call has been started this many times. The replicas take turns,
     /// because one whose disk cannot read says nothing, and may execute as fast as any other.
     pub fn of_scan(starts: u32) -> Self {
-        Self(starts.saturating_sub(1) as usize)
+        Self { place: starts.saturating_sub(1) as usize, other_than: None }
+    }
+
+    /// The source for a second opinion. Any replica that runs will do for that, even one that is unfit.
+    pub fn other_than(self, replica: NodeId) -> Self {
+        Self { other_than: Some(replica), ..self }
     }
 }
 
@@ -61,12 +69,16 @@ pub(crate) struct Outbox {
     pub nearest: Vec<Option<NodeId>>,
     /// For each partition, the other replicas that are fit to answer, the nearest first.
     pub further: Vec<Vec<NodeId>>,
+    /// For each partition, all the replicas that report their progress.
+    pub running: Vec<NodeSet>,
     /// Whether some partitions are on other machines, so that each epoch waits for hops between those.
     pub is_apart: bool,
     /// Whether the gateway must log nothing that would be kept for ever: see `reserve`.
     pub is_out_of_space: bool,
     /// The gateway refuses the steps that this concerns, since their leaders would probably drop them.
     pub doubt: Option<Doubt>,
+    /// A proof of a loss that has yet to be handed to replication.
+    pub proof: Option<Proof>,
     /// The messages that this node has sent to itself.
     pub local: VecDeque<Message>,
     /// For each peer, the requests and responses that go to it as one message in this poll.
@@ -92,9 +104,11 @@ impl Outbox {
             routes: vec![Route::Pending; partitions],
             nearest: vec![None; partitions],
             further: vec![Vec::new(); partitions],
+            running: vec![NodeSet::EMPTY; partitions],
             is_apart: false,
             is_out_of_space: false,
             doubt: None,
+            proof: None,
             local: VecDeque::new(),
             queries: Vec::new(),
             batches: vec![Default::default(); partitions],
@@ -219,9 +233,13 @@ impl Outbox {
 
     pub fn send_request_to(&mut self, source: Source, partition: PartitionId, request: Request) {
         let further = &self.further[partition.index()];
-        let other = (source.0 % (1 + further.len())).checked_sub(1).map(|it| further[it]);
-        if let Some(replica) = other.or(self.nearest[partition.index()]).or(self.leader(partition))
-        {
+        let other = (source.place % (1 + further.len())).checked_sub(1).map(|it| further[it]);
+        let mut replica = other.or(self.nearest[partition.index()]).or(self.leader(partition));
+        if let Some(first) = source.other_than.filter(|&first| replica == Some(first)) {
+            let running = self.running[partition.index()].iter();
+            replica = further.iter().copied().chain(running).find(|&node| node != first);
+        }
+        if let Some(replica) = replica {
             self.send_query(replica, QueryMessage::request(partition, request));
         }
     }

@@ -41,6 +41,7 @@ impl ReplicationStage {
                 Order::Health(group, health) => self.replicator.set_execution(group, health),
                 Order::Ask(call, Question::Status) => self.askers.push((call, Reply::Status)),
                 Order::Ask(call, Question::ChangeMachines(it)) => self.change_machines(call, *it),
+                Order::ProveLoss(proof) => self.replicator.prove_loss(proof),
                 Order::Input(input) => {
                     self.step(now, input);
                     self.news.push(News::InputTaken);
@@ -69,7 +70,7 @@ impl ReplicationStage {
             Message::EpochStarted(_) | Message::SiteEvidence(..) => return,
             // What it asks for is harmless, and a gateway without replicas has nobody to vouch for it.
             Message::Progress(ref mut progress, _) => {
-                (progress.goals, progress.replicas) = Default::default()
+                (progress.goals, progress.replicas, progress.resumed) = Default::default()
             }
             _ => {}
         }

@@ -1,7 +1,7 @@
 //! Which nodes have logs of different histories: see `replica::log_identity`.
 
 use super::ClusterView;
-use crate::loss::Loss;
+use crate::loss::{Loss, Proof};
 use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
 
@@ -25,14 +25,23 @@ impl ClusterView {
         self.loss.as_ref()
     }
 
-    pub fn note_loss(&mut self, Loss { strangers }: &Loss) {
+    pub fn proof_of_loss(&self) -> Option<Proof> {
+        self.loss.as_ref()?.proof
+    }
+
+    pub fn note_loss(&mut self, Loss { strangers, proof }: &Loss) {
         if self.loss.is_none() {
             tracing::error!(
                 event = "loss_found",
                 "the ledger has had two histories, and a recovery must announce that to the members"
             );
         }
-        self.loss.get_or_insert_default().strangers.extend(strangers.iter().cloned());
+        let known = self.loss.get_or_insert_default();
+        known.strangers.extend(strangers.iter().cloned());
+        if let Some(proof) = proof.filter(|&proof| Some(proof) > known.proof) {
+            tracing::error!(event = "loss_proved", "waiting for {}", proof.awaited());
+            known.proof = Some(proof);
+        }
     }
 
     fn found_by(&self, node: NodeId) -> NodeSet {

@@ -3,7 +3,7 @@
 
 use super::Replicator;
 use crate::liveness::clock::Time;
-use crate::loss::Loss;
+use crate::loss::{Loss, Proof};
 use crate::packet::Verdict;
 use crate::replica::Replica;
 use crate::topology::voters::NodeSet;
@@ -19,6 +19,17 @@ impl Replicator {
     /// Whether the ledger has been found to have had two histories.
     pub fn knows_of_a_loss(&self) -> bool {
         self.cluster.loss().is_some()
+    }
+
+    /// Whether evidence from outside the cluster has proved that. No call may then be answered.
+    pub fn is_loss_proved(&self) -> bool {
+        self.cluster.proof_of_loss().is_some()
+    }
+
+    /// Stops the ledger until a disaster recovery. The other data nodes are told at once.
+    pub fn prove_loss(&mut self, proof: Proof) {
+        self.should_heartbeat |= Some(proof) > self.cluster.proof_of_loss();
+        self.cluster.note_loss(&Loss { proof: Some(proof), ..Loss::default() });
     }
 
     /// Whether the peer's state is of another history than this node's, so that nothing it says about

@@ -229,7 +229,7 @@ impl Replicator {
 
 fn loss_of(lost: &Topology, present: &Topology) -> Loss {
     let names = lost.machines.values().map(|it| it.name.clone());
-    Loss { strangers: names.filter(|it| present.find(it).is_none()).collect() }
+    Loss { strangers: names.filter(|it| present.find(it).is_none()).collect(), proof: None }
 }
 
 /// Logs the differences between two topologies.

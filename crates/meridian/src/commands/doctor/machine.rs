@@ -1,7 +1,6 @@
 //! The checks of the machine itself: its cores, memory, clock and limits.
 
 use std::path::Path;
-use std::process::Command;
 use std::{fs, thread};
 
 use rustix::process::{Resource, getrlimit};
@@ -64,12 +63,10 @@ fn ecc(sys: &Path) -> Check {
 }
 
 fn clock() -> Check {
-    let asked =
-        Command::new("timedatectl").args(["show", "--value", "-p", "NTPSynchronized"]).output();
-    let (verdict, found) = match asked.as_ref().map(|it| it.stdout.trim_ascii()) {
-        Ok(b"yes") => (Verdict::Ok, "synchronized"),
-        Ok(b"no") => (Verdict::Failed, "not synchronized"),
-        _ => (Verdict::Warning, "unknown, as timedatectl does not answer"),
+    let (verdict, found) = match server::is_clock_synchronized() {
+        Ok(true) => (Verdict::Ok, "synchronized"),
+        Ok(false) => (Verdict::Failed, "not synchronized"),
+        Err(_) => (Verdict::Failed, "unknown, as the kernel does not say"),
     };
     Check::new("clock", verdict, found, "synchronized, by NTP or PTP")
 }

@@ -3,6 +3,16 @@
 //! Invariant: each partition's cursor advances by exactly the postings that go into the page. No
 //! posting is therefore skipped or repeated, whichever replicas respond, and even if only part of a
 //! response fits in the page.
+//!
+//! A cursor is also the ledger's signed word that it had those postings. If the same ledger lacks them now, its disks
+//! have gone back, and it must stop before the money is spent again. Nothing else may stop it, so a refusal proves a
+//! loss only if all of this holds:
+//!
+//! - The cursor names the present ledger ID. Any other may rightly lie beyond this ledger. It is exchanged for one that
+//!   does only after every partition has checked its place.
+//! - The member itself sends it. The key that signs cursors is in every backup, so an operator could make one up.
+//! - Two replicas refuse it, since one may be damaged. One that is merely behind refuses nothing until it has passed
+//!   a barrier.
 
 use std::mem;
 
@@ -10,8 +20,9 @@ use ledger::{
     CallRef, CutoffNumber, FeedCursor, FeedItem, FeedRequest, FeedScanResult, Line, MemberId,
     Notice, PartitionId, Placement, ScanResult,
 };
+use replication::{NodeId, Proof};
 use serde::Serialize;
-use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply};
+use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply, RetryReason};
 
 use super::HistoryQuery;
 use super::cursor::CursorCodec;
@@ -22,6 +33,15 @@ use crate::outbox::{Outbox, Source};
 pub(in crate::gateway) struct Feed {
     member: MemberId,
     codec: CursorCodec,
+    /// The random half of the ledger ID, which the next cursor names.
+    ledger: u64,
+    /// Whether this ledger gave out the cursor, and whether the member itself has sent it.
+    is_of_this_ledger: bool,
+    is_from_its_member: bool,
+    /// For each partition, the first replica that has refused the cursor.
+    refused_by: Vec<Option<NodeId>>,
+    /// The places in the cursor as it was sent.
+    first_places: Vec<FeedCursor>,
     /// The reader's cursor in each partition.
     places: Vec<FeedCursor>,
     /// The highest `complete_through` that the reader has been given, which its cursor holds too.
@@ -45,24 +65,36 @@ enum Stage {
 }
 
 impl Feed {
-    pub fn new(query: FeedQuery, caller: Caller, placement: Placement) -> Result<Self, Reply> {
+    pub fn new(
+        query: FeedQuery,
+        caller: Caller,
+        placement: Placement,
+        ledger_id: u128,
+    ) -> Result<Self, Reply> {
         let FeedQuery { member, after, limit } = query;
         if !caller.acts_for(member) {
             return Err(Reply::Forbidden);
         }
-        let codec = CursorCodec::new(placement, "feed 2", member);
-        let partitions = placement.all().count();
-        // A ledger that was restored from an unsigned backup meets cursors that name no cut-off.
-        let decode_older = |_| {
-            let places = CursorCodec::new(placement, "feed 1", member).decode(&after);
-            places.map(|it| it.map(|places| (CutoffNumber::default(), places)))
-        };
-        let (completed, mut places): (_, Vec<_>) =
-            codec.decode(&after).or_else(decode_older)?.unwrap_or_default();
+        let codec = |kind| CursorCodec::new(placement, kind, member);
+        let (partitions, ledger) = (placement.all().count(), ledger_id as u64);
+        // A cursor never expires. Those of earlier releases name no ledger, and the oldest name no cut-off.
+        let (issuer, completed, mut places): (_, _, Vec<_>) =
+            if let Ok(Some((issuer, completed, places))) = codec("feed 3").decode(&after) {
+                (Some(issuer), completed, places)
+            } else if let Ok(Some((completed, places))) = codec("feed 2").decode(&after) {
+                (None, completed, places)
+            } else {
+                (None, CutoffNumber::default(), codec("feed 1").decode(&after)?.unwrap_or_default())
+            };
         places.resize(partitions, FeedCursor::default());
         Ok(Self {
             member,
-            codec,
+            codec: codec("feed 3"),
+            ledger,
+            is_of_this_ledger: issuer == Some(ledger),
+            is_from_its_member: caller == Caller::Member(member),
+            refused_by: vec![None; partitions],
+            first_places: places.clone(),
             places,
             completed,
             stages: vec![Stage::Asked; partitions],
@@ -89,8 +121,40 @@ impl Feed {
             let request = FeedRequest { member, after, completed, room, share };
             let request =
                 Request { origin, after: None, query: Query::Feed(request, self.is_live) };
-            outbox.send_request_to(Source::of_scan(self.starts), partition, request);
+            let source = Source::of_scan(self.starts);
+            let refused_by = self.refused_by[partition.index()];
+            let source = refused_by.map_or(source, |replica| source.other_than(replica));
+            outbox.send_request_to(source, partition, request);
         }
+    }
+
+    /// Returns the reply, unless another replica must be heard first.
+    fn take_refusal(
+        &mut self,
+        (partition, replica): (PartitionId, NodeId),
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        let (index, lost) = (partition.index(), Reply::BadCursor(BadCursor::Lost));
+        if !self.is_of_this_ledger {
+            return Some(lost);
+        } else if self.places[index] != self.first_places[index] {
+            // Another replica has accepted the cursor, so one of the two is damaged. The page may be wrong.
+            return Some(Reply::Retry(RetryReason::OutcomeUnknown));
+        } else if self.stages[index] != Stage::Asked {
+            return None;
+        }
+        match self.refused_by[index].replace(replica) {
+            None => self.ask(origin, outbox),
+            Some(first) if first == replica => {}
+            Some(_) if !self.is_from_its_member => return Some(lost),
+            Some(_) => {
+                outbox.proof = Some(Proof::Cursor { member: self.member.get() });
+                // The member keeps its cursor, and so proves the loss again if this node dies before it has told another.
+                return Some(Reply::Retry(RetryReason::NoQuorum));
+            }
+        }
+        None
     }
 
     fn take(
@@ -143,15 +207,12 @@ impl HistoryQuery for Feed {
         origin: CallRef,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
-        let Response::Scanned(result) = response else { return None };
-        match *result {
-            ScanResult::Feed(scanned) => self.take(scanned),
-            ScanResult::CursorLost => {
-                return Some(Reply::BadCursor(BadCursor::Lost));
-            }
-            ScanResult::Statement(_) | ScanResult::Declines(_) => {}
-            ScanResult::Audit(_) | ScanResult::Cutoffs(_) => {}
+        if let Response::CursorRefused(partition, replica) = response {
+            return self.take_refusal((partition, replica), origin, outbox);
         }
+        let Response::Scanned(result) = response else { return None };
+        let ScanResult::Feed(scanned) = *result else { return None };
+        self.take(scanned);
         if self.stages.contains(&Stage::Asked) {
             return None;
         }
@@ -172,16 +233,25 @@ impl HistoryQuery for Feed {
         Some(Reply::Feed(Box::new(FeedPage {
             notices: mem::take(&mut self.notices),
             postings: mem::take(&mut self.postings),
-            next: self.codec.encode(&(completed, &self.places)),
+            next: self.codec.encode(&(self.ledger, completed, &self.places)),
             more: complete_through.is_none(),
             complete_through: complete_through.unwrap_or_default(),
         })))
     }
 }
 
+/// A cursor such as this ledger would have given out in a history that had gone much further.
+#[cfg(feature = "simulation")]
+pub fn cursor_of_a_lost_history(config: &crate::Config, member: MemberId) -> service::Cursor {
+    let place = (config.ledger_id as u64, CutoffNumber(1_000_000), Vec::<FeedCursor>::new());
+    CursorCodec::new(config.placement, "feed 3", member).encode(&place)
+}
+
+#[cfg(test)]
+mod proof_tests;
+
 #[cfg(test)]
 mod tests {
-    use replication::NodeId;
     use service::Cursor;
 
     use super::*;
@@ -195,7 +265,7 @@ mod tests {
         let mut reply_after = |starts| {
             let query =
                 FeedQuery { member: 7.try_into().unwrap(), after: Cursor::default(), limit: 9 };
-            let mut feed = Feed::new(query, Caller::Operator, placement).unwrap();
+            let mut feed = Feed::new(query, Caller::Operator, placement, 0).unwrap();
             (0..starts).for_each(|_| feed.start(CallRef(0), &mut outbox));
             let movement = ledger::Movement {
                 transfer: ledger::TransferId(1),
@@ -225,9 +295,10 @@ mod tests {
     fn a_page_whose_cursor_has_changed_while_it_waited_is_not_given() {
         let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
         let query = FeedQuery { member: 7.try_into().unwrap(), after: Cursor::default(), limit: 9 };
-        let mut feed = crate::Sealed::from(Feed::new(query, Caller::Operator, placement).unwrap());
+        let mut feed =
+            crate::Sealed::from(Feed::new(query, Caller::Operator, placement, 0).unwrap());
         feed.corrupt().completed.0 ^= 4;
-        let response = Response::Scanned(ScanResult::CursorLost.into());
+        let response = Response::CursorRefused(PartitionId(0), NodeId(1));
         feed.on_response(response, CallRef(0), &mut Outbox::new(NodeId(1), 1, 1, Time::ZERO));
     }
 
@@ -239,7 +310,7 @@ mod tests {
         let (mut cursor, mut asked_with) = (Cursor::default(), Vec::new());
         for complete_through in [Some(3), None, Some(4), Some(4)] {
             let query = FeedQuery { member: 7.try_into().unwrap(), after: cursor, limit: 1 };
-            let mut feed = Feed::new(query, Caller::Operator, placement).unwrap();
+            let mut feed = Feed::new(query, Caller::Operator, placement, 0).unwrap();
             feed.start(CallRef(0), &mut outbox);
             let Some(Message::Request(
                 partition,

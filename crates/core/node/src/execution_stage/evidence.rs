@@ -1,0 +1,64 @@
+//! Gathers the evidence from outside the cluster, and decides from it which calls this node serves.
+
+use ledger::Epoch;
+use replication::{Proof, Route};
+use service::StandbyReport;
+
+use super::ExecutionStage;
+use crate::handover::Order;
+use crate::message::Resumed;
+use crate::replica::Replica;
+use crate::resumption::Service;
+
+impl ExecutionStage {
+    /// Says whether the ledger has a standby. Call it before the first poll, and after each change.
+    pub fn expect_standby(&mut self, has_standby: bool) {
+        self.resumption.expect_standby(has_standby);
+    }
+
+    pub(super) fn hear_standby(&mut self, report: &StandbyReport) {
+        if self.resumption.hear_standby(report, self.outbox.now) {
+            self.outbox.proof = Some(Proof::Standby);
+        }
+    }
+
+    pub(super) fn review_resumption(&mut self) {
+        if !self.resumption.has_resumed() {
+            let is_led =
+                self.outbox.routes.iter().all(|route| matches!(route, Route::Leader { .. }));
+            let has_replayed = |replica: &&Replica| {
+                replica.last_proposed().is_some_and(|last| replica.ledger().epoch() >= last)
+            };
+            let leader = self.replicas.values().find(has_replayed).filter(|_| is_led);
+            // A ledger that has logged nothing has no money that could be spent again.
+            let is_new = leader.is_some_and(|leader| leader.ledger().epoch() == Epoch::default());
+            let ends =
+                self.replicas.values().map(|replica| (replica.id, replica.ledger().archive_end()));
+            self.exchange.resumed =
+                if is_new { Resumed::Yes } else { Resumed::NotYet(ends.collect()) };
+            self.resumption.hear(&self.exchange.resumed);
+            let is_vouched_for = self.replicator.are_all_disks_vouched_for();
+            self.resumption.review(leader.is_some(), is_vouched_for, self.outbox.now);
+        }
+        if self.resumption.has_resumed() {
+            self.exchange.resumed = Resumed::Yes;
+        }
+    }
+
+    pub(super) fn service(&self) -> Service {
+        if self.has_proved_a_loss || self.replicator.is_loss_proved() {
+            Service::Stopped
+        } else {
+            self.resumption.service(self.outbox.now)
+        }
+    }
+
+    /// Must be called before the gateway starts any call.
+    pub(super) fn follow_evidence(&mut self) {
+        if let Some(proof) = self.outbox.proof.take() {
+            self.has_proved_a_loss = true;
+            self.replicator.order(Order::ProveLoss(proof));
+        }
+        self.gateway.set_service(self.service(), &self.config, &mut self.outbox);
+    }
+}

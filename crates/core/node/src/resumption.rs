@@ -1,0 +1,172 @@
+//! Gives evidence from outside the cluster its turn before the ledger resumes after a full stop.
+//!
+//! If every node has restarted, every disk may be an earlier copy, and no node could tell. Only those who were told of
+//! the later transfers can: the followers of feeds, and a standby. So the ledger at first serves feeds alone, whose
+//! cursors may prove a loss (`gateway::queries::feed`), and it waits until a known standby has said how much it has.
+//!
+//! Invariant: a node answers other calls only once it has waited for both, or has heard from a node that has. So any
+//! data node that runs on spares the others the wait, and no commit ever waits for the standby.
+//!
+//! The archives are compared, and not the epochs, which go on even while nobody is served.
+
+use ledger::{ArchiveOffset, PartitionId};
+use service::{Mode, StandbyReport, StandbyStop, Status};
+
+use crate::Time;
+use crate::message::Resumed;
+
+/// Each machine of a standby reports at least twice in this time. The first to be heard may be behind the others.
+const HEAR_STANDBY_FOR: Time = Time::from_millis(500);
+
+/// Which calls a gateway takes.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub(crate) enum Service {
+    #[default]
+    Full,
+    /// Feeds are served. The other calls are held, since the wait is shorter than their deadline.
+    FeedsFirst,
+    /// Feeds are served, and the other calls are refused.
+    FeedsOnly,
+    /// A loss is proved.
+    Stopped,
+}
+
+impl Service {
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::FeedsOnly | Self::Stopped)
+    }
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum StandbyWait {
+    Unheard,
+    BeingHeard,
+    Ahead,
+}
+
+pub(crate) struct Resumption {
+    /// See [`crate::Tuning::await_followers_for`].
+    await_followers_for: Time,
+    has_resumed: bool,
+    /// Since when feeds can be served. Only a leader knows that it has executed the whole log.
+    ready_since: Option<Time>,
+    /// For each partition, the greatest end of its archive on any node, and on any machine of the standby.
+    ends: Vec<ArchiveOffset>,
+    standby_ends: Vec<ArchiveOffset>,
+    has_standby: bool,
+    standby_heard_at: Option<Time>,
+    /// The first machine of the standby that has met another history.
+    first_to_stop: Option<String>,
+    /// Whether operators have said that the disks are the newest. That stands in for a standby that is silent.
+    is_vouched_for: bool,
+}
+
+impl Resumption {
+    pub fn new(partitions: usize, await_followers_for: Time) -> Self {
+        Self {
+            await_followers_for,
+            has_resumed: false,
+            ready_since: None,
+            ends: vec![ArchiveOffset(0); partitions],
+            standby_ends: vec![ArchiveOffset(0); partitions],
+            has_standby: false,
+            standby_heard_at: None,
+            first_to_stop: None,
+            is_vouched_for: false,
+        }
+    }
+
+    pub fn has_resumed(&self) -> bool {
+        self.has_resumed
+    }
+
+    pub fn expect_standby(&mut self, has_standby: bool) {
+        self.has_standby = has_standby;
+        // A standby that has been given up has no say beside the next.
+        self.first_to_stop.take_if(|_| !has_standby);
+    }
+
+    /// Returns whether the reports prove a loss.
+    ///
+    /// A standby that is ahead proves nothing yet, since the ledger may still be replaying its logs. The proof is a
+    /// later cut that does not continue the standby's. One damaged machine could say so too, and must not stop a ledger
+    /// that serves. So it takes two, or one for which the ledger is waiting anyway.
+    pub fn hear_standby(&mut self, report: &StandbyReport, now: Time) -> bool {
+        self.standby_heard_at.get_or_insert(now);
+        let partitions = report.position.iter().flat_map(|position| &position.partitions);
+        for (end, reported) in self.standby_ends.iter_mut().zip(partitions) {
+            *end = reported.archive_end.max(*end);
+        }
+        if report.stopped != Some(StandbyStop::OtherHistory) {
+            self.first_to_stop.take_if(|first| *first == report.machine);
+            return false;
+        }
+        let is_awaited =
+            self.ready_since.is_some() && self.standby_wait(now) == Some(StandbyWait::Ahead);
+        *self.first_to_stop.get_or_insert_with(|| report.machine.clone()) != report.machine
+            || is_awaited
+    }
+
+    /// Takes the word of a peer, or of this node's own replicas.
+    pub fn hear(&mut self, resumed: &Resumed) {
+        match resumed {
+            Resumed::Yes => self.has_resumed = true,
+            Resumed::NotYet(ends) => {
+                for &(partition, reported) in ends {
+                    self.raise_end(partition, reported);
+                }
+            }
+        }
+    }
+
+    fn raise_end(&mut self, partition: PartitionId, to: ArchiveOffset) {
+        if let Some(end) = self.ends.get_mut(partition.index()) {
+            *end = to.max(*end);
+        }
+    }
+
+    /// `is_ready` says that feeds can be served.
+    pub fn review(&mut self, is_ready: bool, is_vouched_for: bool, now: Time) {
+        self.ready_since = self.ready_since.or(is_ready.then_some(now));
+        self.is_vouched_for = is_vouched_for;
+        self.has_resumed |= self.ready_since.is_some() && self.service(now) == Service::Full;
+    }
+
+    pub fn service(&self, now: Time) -> Service {
+        let awaits_followers = !self.await_followers_for.is_zero()
+            && self.ready_since.is_none_or(|since| now < since + self.await_followers_for);
+        match self.standby_wait(now) {
+            _ if self.has_resumed => Service::Full,
+            Some(StandbyWait::Unheard | StandbyWait::Ahead) => Service::FeedsOnly,
+            Some(StandbyWait::BeingHeard) => Service::FeedsFirst,
+            None if awaits_followers => Service::FeedsFirst,
+            None => Service::Full,
+        }
+    }
+
+    fn standby_wait(&self, now: Time) -> Option<StandbyWait> {
+        let is_ahead =
+            || self.standby_ends.iter().zip(&self.ends).any(|(theirs, ours)| theirs > ours);
+        match self.standby_heard_at {
+            _ if self.has_resumed || !self.has_standby => None,
+            None => (!self.is_vouched_for).then_some(StandbyWait::Unheard),
+            Some(_) if is_ahead() => Some(StandbyWait::Ahead),
+            Some(at) => (now < at + HEAR_STANDBY_FOR).then_some(StandbyWait::BeingHeard),
+        }
+    }
+
+    pub fn add_to(&self, status: &mut Status, now: Time) {
+        let awaited = match self.standby_wait(now) {
+            Some(StandbyWait::Unheard) => {
+                "the standby to say what it has, because every node has restarted. Start it or repair its link, or see \
+                 that every machine has its newest disk, and have two operators run `meridian vouch all`"
+            }
+            Some(StandbyWait::Ahead) => {
+                "the ledger to replay as much as the standby has. If it cannot, the standby will stop it"
+            }
+            Some(StandbyWait::BeingHeard) | None => return,
+        };
+        status.mode = Mode::Unavailable;
+        status.waiting_for.push(awaited.to_owned());
+    }
+}

@@ -1,0 +1,144 @@
+//! Every disk goes back to an earlier copy, which the nodes cannot see. Evidence from outside must then stop the ledger.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::{Value, json};
+use service::Caller;
+
+use crate::harness::{TestDir, https, https_once, member, until};
+use crate::recovery::{ask, await_a_wait_for, lab, pay, start_lab};
+
+/// Account 1 pays all that it has, and then gets it back with the earlier disks. The nodes are left stopped. Returns
+/// what `observe` saw of the payment.
+fn lose_a_payment<Seen>(dir: &TestDir, observe: impl FnOnce() -> Seen) -> Seen {
+    let [nodes, earlier] = ["nodes", "earlier"].map(|name| dir.path().join(name));
+    lab(dir, &["kill all"]);
+    assert!(Command::new("cp").arg("-a").args([&nodes, &earlier]).status().unwrap().success());
+    lab(dir, &["up"]);
+    assert_eq!(pay(dir, 1, [1, 2], 1_000)["outcome"], "settled");
+    let seen = observe();
+    lab(dir, &["kill all"]);
+    fs::remove_dir_all(&nodes).and_then(|()| fs::rename(earlier, nodes)).unwrap();
+    seen
+}
+
+/// Waits until every data node has stopped for this reason, and asserts that none spends the money again.
+#[track_caller]
+fn expect_a_stop(dir: &TestDir, reason: &str) {
+    let cluster = dir.cluster();
+    let id = "00000000-0000-4000-8000-000000000002";
+    let again = json!({"id": id, "debit": "1", "credit": "3", "amount": "1000"}).to_string();
+    for node in cluster.data_nodes() {
+        let call = |request, body| https_once(&cluster, member(7), &node.name, request, body);
+        until(|| call("GET /v1/status", "").is_ok_and(|(_, status)| status.contains(reason)));
+        for (request, body) in [("POST /v1/transfers", &*again), ("GET /v1/accounts/1", "")] {
+            let (status, answer) = call(request, body).unwrap();
+            assert_eq!(status, 503, "{} answers {answer}", node.name);
+        }
+    }
+    await_a_wait_for(dir, reason);
+}
+
+fn feed(cursor: &str) -> String {
+    format!("GET /v1/members/7/feed?after={cursor}")
+}
+
+fn cursor_after_the_payment(dir: &TestDir) -> String {
+    let mut page = Value::Null;
+    until(|| {
+        page = https(&dir.cluster(), member(7), "b1", &feed(""), &Value::Null).unwrap().1;
+        page["postings"].to_string().contains(r#""amount":"-1000""#)
+    });
+    page["next"].as_str().unwrap().to_owned()
+}
+
+/// Sends the cursor as a follower does, whose answer is always `retry`.
+fn follow_until_the_ledger_stops(dir: &TestDir, cursor: &str) {
+    until(|| {
+        if let Ok((status, answer)) = https_once(&dir.cluster(), member(7), "b1", &feed(cursor), "")
+        {
+            assert_eq!(status, 503, "the follower is told {answer}");
+        }
+        ask(dir, "status")["waiting_for"].to_string().contains("a feed cursor of member 7")
+    });
+}
+
+#[test]
+fn a_followers_cursor_stops_a_ledger_whose_disks_have_gone_back_until_a_recovery() {
+    let dir = start_lab(2);
+    let cursor = lose_a_payment(&dir, || cursor_after_the_payment(&dir));
+    lab(&dir, &["up"]);
+    let refusal = |caller, cursor: &str| {
+        https(&dir.cluster(), caller, "a1", &feed(cursor), &Value::Null).unwrap().1["reason"]
+            .clone()
+    };
+    // An operator may have the key that signs cursors, and no operator can stop the ledger alone.
+    assert_eq!(refusal(Caller::Operator, &cursor), "cursor_lost");
+    assert_eq!(
+        refusal(member(7), &format!("{}AAAA", &cursor[..cursor.len() - 4])),
+        "invalid_cursor"
+    );
+    assert_eq!(pay(&dir, 3, [4, 5], 1)["outcome"], "settled");
+
+    follow_until_the_ledger_stops(&dir, &cursor);
+    expect_a_stop(&dir, "a feed cursor of member 7");
+    until(|| {
+        crate::monitoring::get(&dir, "a1", "/metrics").1.contains("\nmeridian_transfers_lost 1")
+    });
+    lab(&dir, &["kill all", "wipe b1", "start all"]);
+    expect_a_stop(&dir, "a feed cursor of member 7");
+
+    let report = dir.succeed("recover --yes --accept-loss any --timeout 60 --cluster lab.json");
+    assert!(report["verdict"].as_str().unwrap().contains("of any age may be LOST"), "{report}");
+    lab(&dir, &["up"]);
+    assert_eq!(refusal(member(7), &cursor), "cursor_lost");
+    assert_eq!(crate::recovery::balance(&dir, 1), 1_000);
+    assert!(!ask(&dir, "status").to_string().contains("LOST"));
+}
+
+#[test]
+fn a_restore_announces_the_loss_that_a_cursor_has_proved() {
+    let dir = start_lab(1);
+    dir.succeed("backup take --to backups --cluster lab.json");
+    let cursor = lose_a_payment(&dir, || cursor_after_the_payment(&dir));
+    lab(&dir, &["start all"]);
+    follow_until_the_ledger_stops(&dir, &cursor);
+    lab(&dir, &["restore --from backups"]);
+    assert_eq!(dir.cluster().predecessor.unwrap().loss, config::Loss::Unknown);
+}
+
+#[test]
+fn a_standby_stops_a_ledger_whose_disks_have_gone_back_before_it_answers_anybody() {
+    let dir = start_lab_with_a_standby();
+    lose_a_payment(&dir, || dir.lab().await_standby().unwrap());
+    lab(&dir, &["pause standby", "start all"]);
+    expect_a_stop(&dir, "the standby to say what it has");
+    lab(&dir, &["resume standby"]);
+    expect_a_stop(&dir, "promote the standby");
+
+    // The standby goes on saying what it has seen, which is no longer of this ledger.
+    let report = dir.succeed("recover --yes --accept-loss any --timeout 60 --cluster lab.json");
+    assert!(report["verdict"].as_str().unwrap().contains("of any age may be LOST"), "{report}");
+    assert_eq!(crate::recovery::balance(&dir, 1), 1_000);
+    assert!(!ask(&dir, "status").to_string().contains("LOST"));
+}
+
+#[test]
+fn a_sound_ledger_waits_for_its_standby_only_after_a_full_stop_and_until_that_is_given_up() {
+    let dir = start_lab_with_a_standby();
+    lab(&dir, &["kill standby", "kill a", "start a"]);
+    assert_eq!(pay(&dir, 1, [1, 2], 1)["outcome"], "settled");
+    lab(&dir, &["kill all", "start all"]);
+    expect_a_stop(&dir, "the standby to say what it has");
+    dir.succeed("standby remove --cluster lab.json");
+    assert_eq!(pay(&dir, 2, [1, 2], 1)["outcome"], "settled");
+}
+
+fn start_lab_with_a_standby() -> TestDir {
+    let dir = TestDir::new();
+    let accounts = "account,member,opening_balance,overdraft_limit\n1,7,1000,0\n2,7,0,0\n3,7,0,0\n";
+    fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
+    lab(&dir, &["up --accounts accounts.csv --partitions 2 --standby"]);
+    dir
+}

@@ -1,0 +1,199 @@
+//! Scripts in which a follower or a standby has more than the ledger.
+//!
+//! No run may lose a commit, so no disk goes back here. The evidence is made up instead, which looks the same to the nodes.
+
+use ledger::ArchiveOffset;
+use node::{CallId, Input};
+use service::{
+    Call, Caller, FeedQuery, PartitionPosition, Reply, StandbyPosition, StandbyReport, StandbyStop,
+};
+
+use super::helpers::P0;
+use super::recoveries::recover;
+use super::scripts;
+use crate::clock::ms;
+use crate::failure::check;
+use crate::faults::BadDisk;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    follower_that_keeps_trying_stops_the_ledger_before_any_transfer_settles,
+    follower_stops_a_ledger_whose_partitions_are_apart: SixMachines,
+    follower_stops_a_lone_site_and_the_other_when_it_returns,
+    node_that_restarts_alone_does_not_wait_for_followers_or_the_standby,
+    ledger_resumes_after_a_full_stop_only_once_its_standby_has_reported,
+    operators_who_vouch_for_every_disk_end_the_wait_for_a_silent_standby,
+    standby_that_has_more_keeps_the_ledger_from_resuming_and_then_stops_it,
+    ledger_that_serves_stops_only_once_two_of_the_standbys_machines_see_another_history,
+    standby_that_has_more_of_one_partition_keeps_every_machine_waiting: SixMachines,
+];
+
+fn data_nodes(world: &World) -> Nodes {
+    world.running() & DATA
+}
+
+fn stop_everything(world: &mut World) {
+    world.setup.tuning.await_followers_for = node::Tuning::default().await_followers_for;
+    world.stop_load();
+    world.await_quiet();
+    world.kill(ALL);
+}
+
+fn is_stopped(world: &World) -> bool {
+    data_nodes(world).iter().all(|node| world.replicator(node).is_loss_proved())
+}
+
+fn present_a_cursor(world: &mut World, gateway: Nodes) {
+    world.has_made_up_a_loss = true;
+    let member = world.openings()[0].member;
+    let config = world.setup.config(gateway.id(), world.machine(gateway.id()).ledger);
+    let query =
+        FeedQuery { member, after: node::cursor_of_a_lost_history(&config, member), limit: 9 };
+    world.call(gateway.id(), Caller::Member(member), Call::LiveFeed(query));
+}
+
+fn check_that_none_is_answered(world: &World, calls: &[CallId]) {
+    let answer = calls
+        .iter()
+        .filter_map(|&call| world.clients.reply(call))
+        .find(|reply| !matches!(reply, Reply::Retry(_)));
+    check!(answer.is_none(), "the ledger has answered {answer:?}");
+}
+
+/// A payer tries every 20 ms at every node, and the follower only every 800 ms, at one.
+fn race_a_follower_against_a_payer(world: &mut World) {
+    let (mut calls, phase) = (Vec::new(), world.rng.within(0..40));
+    for round in 0..400 {
+        for node in data_nodes(world).iter() {
+            calls.extend([world.pay(node.into()), world.read(node.into())]);
+        }
+        if round % 40 == phase {
+            present_a_cursor(world, A2);
+        }
+        world.run(ms(20));
+        check_that_none_is_answered(world, &calls);
+        if is_stopped(world) {
+            return;
+        }
+    }
+    check!(false, "the cursor has not stopped the ledger");
+}
+
+/// Only a recovery ends the stop, and it announces a loss of any age.
+fn expect_a_stop_until_a_recovery(world: &mut World, reason: &str) {
+    world.expect_refusal_at(DATA);
+    world.kill(ALL);
+    world.swap_disk(A2.id(), BadDisk::Empty);
+    world.start(ALL);
+    world.wait_about_a_second();
+    world.expect_refusal_at(DATA);
+    data_nodes(world).iter().for_each(|node| world.expect_reason(node.into(), reason));
+    world.expect_reason(W, "to take calls");
+    world.has_standby = false;
+    let risk = recover(world, Nodes::default()).risk;
+    check!(
+        risk.as_ref().is_some_and(|risk| risk.since.is_none()),
+        "the recovery's risk is {risk:?}"
+    );
+}
+
+fn follower_that_keeps_trying_stops_the_ledger_before_any_transfer_settles(world: &mut World) {
+    stop_everything(world);
+    world.start(ALL);
+    race_a_follower_against_a_payer(world);
+    expect_a_stop_until_a_recovery(world, "a feed cursor of member");
+}
+
+fn follower_stops_a_ledger_whose_partitions_are_apart(world: &mut World) {
+    follower_that_keeps_trying_stops_the_ledger_before_any_transfer_settles(world);
+}
+
+fn follower_stops_a_lone_site_and_the_other_when_it_returns(world: &mut World) {
+    super::degraded::lose_site_b(world);
+    world.stop_load();
+    present_a_cursor(world, A2);
+    world.expect("the ledger has stopped", is_stopped);
+    world.start(B);
+    expect_a_stop_until_a_recovery(world, "a feed cursor of member");
+}
+
+fn node_that_restarts_alone_does_not_wait_for_followers_or_the_standby(world: &mut World) {
+    (world.setup.tuning.await_followers_for, world.has_standby) = (ms(3_600_000), true);
+    for node in (DATA & world.setup.nodes).iter() {
+        world.restart(node.into());
+        world.expect_service_at(node.into());
+        world.reach("the cluster is back to normal", World::is_normal);
+    }
+}
+
+/// Every data node hears of a standby that has all the ledger's records, and `more` bytes of the last partition's.
+fn report(world: &mut World, machine: &str, more: u64, stopped: Option<StandbyStop>) {
+    world.has_made_up_a_loss |= stopped.is_some();
+    let position = |partition| {
+        let archive_end = world.invariants.reference(partition).ledger().archive_end();
+        let (archive_digest, digest) = Default::default();
+        PartitionPosition { archive_end, archive_digest, digest }
+    };
+    let mut partitions: Vec<_> = world.partitions().map(position).collect();
+    let last = &mut partitions.last_mut().expect("there is a partition").archive_end;
+    *last = ArchiveOffset(last.0 + more);
+    let ledger = world.invariants.reference(P0).ledger();
+    let position = Some(StandbyPosition { epoch: ledger.epoch(), time: ledger.time(), partitions });
+    let ((standby, saved_policy), machine) = (Default::default(), machine.to_owned());
+    let report = StandbyReport { standby, machine, position, stopped, saved_policy, expires: None };
+    for node in data_nodes(world).iter() {
+        world.give(node, Input::StandbyReport(report.clone().into()));
+    }
+}
+
+fn restart_beside_a_silent_standby(world: &mut World) {
+    stop_everything(world);
+    world.has_standby = true;
+    world.start(ALL);
+    world.wait(2_000..=2_100);
+    world.expect_refusal_at(DATA);
+    world.expect_reason(B1, "the standby to say what it has");
+}
+
+fn ledger_resumes_after_a_full_stop_only_once_its_standby_has_reported(world: &mut World) {
+    restart_beside_a_silent_standby(world);
+    report(world, "a1", 0, None);
+    world.resume();
+}
+
+fn operators_who_vouch_for_every_disk_end_the_wait_for_a_silent_standby(world: &mut World) {
+    restart_beside_a_silent_standby(world);
+    world.vouch(ALL - B3);
+    world.expect_refusal_at(DATA);
+    world.vouch(ALL);
+    world.resume();
+}
+
+/// The operators' word stands in only for a standby that is silent.
+fn standby_that_has_more_keeps_the_ledger_from_resuming_and_then_stops_it(world: &mut World) {
+    restart_beside_a_silent_standby(world);
+    report(world, "a1", 1, None);
+    world.vouch(ALL);
+    world.expect_refusal_at(DATA);
+    world.expect_reason(B1, "as much as the standby has");
+    report(world, "a1", 1, Some(StandbyStop::OtherHistory));
+    expect_a_stop_until_a_recovery(world, "promote the standby");
+}
+
+fn standby_that_has_more_of_one_partition_keeps_every_machine_waiting(world: &mut World) {
+    standby_that_has_more_keeps_the_ledger_from_resuming_and_then_stops_it(world);
+}
+
+fn ledger_that_serves_stops_only_once_two_of_the_standbys_machines_see_another_history(
+    world: &mut World,
+) {
+    for _ in 0..2 {
+        report(world, "a1", 1, Some(StandbyStop::OtherHistory));
+        report(world, "a2", 0, Some(StandbyStop::Unsound));
+    }
+    world.expect_service();
+    world.stop_load();
+    report(world, "a3", 0, Some(StandbyStop::OtherHistory));
+    expect_a_stop_until_a_recovery(world, "promote the standby");
+}
