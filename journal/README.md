@@ -171,6 +171,7 @@ These ten decisions explain the system, and are best read in this order.
 - [88 Every answer carries an ordered ledger ID, and a client stops when it changes](decisions/88-ordered-ledger-id-in-every-answer.md)
 - [1100 A request that may lift a restriction names its ledger](decisions/1100-a-lift-names-its-ledger.md)
 - [1101 After a loss, payments wait until blocks are confirmed](decisions/1101-payments-wait-until-blocks-are-confirmed.md)
+- [1102 The answer to a restriction waits for the standby](decisions/1102-a-restrictions-answer-waits-for-the-standby.md)
 - [98 The client shares a `wire` crate with the API, and links no server code](decisions/98-the-client-links-no-server-code.md)
 - [111 Batches are independent by default, and an ordered payroll is logged as one chain](decisions/111-batches-are-independent-and-chains-keep-order.md)
 - [148 A revocation by name ends a generation, and the replacement carries its own admission](decisions/148-revoke-generations-and-not-times.md)

@@ -19,7 +19,12 @@ use crate::{CallError, Client, LedgerChanged, NoAnswer};
 #[must_use = "an answered change has not necessarily been made"]
 pub enum ChangeAnswer {
     /// The change has been made.
-    Done { replayed: bool },
+    Done {
+        replayed: bool,
+        /// Whether the ledger's standby has it, if it is a restriction and there is one. If not, a promotion
+        /// could lose it, so send it again later.
+        saved_at_standby: Option<bool>,
+    },
     /// Nothing changed, and nothing ever will under this ID.
     Refused { reason: Refusal, replayed: bool },
 }
@@ -80,8 +85,10 @@ impl Client {
         ledger: Uuid,
     ) -> Result<ChangeAnswer, AdminError> {
         let accept = |reply| match reply {
-            Reply::Changed { refusal: None, replayed } => Some(ChangeAnswer::Done { replayed }),
-            Reply::Changed { refusal: Some(reason), replayed } => {
+            Reply::Changed { refusal: None, replayed, saved_at_standby } => {
+                Some(ChangeAnswer::Done { replayed, saved_at_standby })
+            }
+            Reply::Changed { refusal: Some(reason), replayed, .. } => {
                 Some(ChangeAnswer::Refused { reason, replayed })
             }
             _ => None,

@@ -13,6 +13,9 @@ pub struct OwnChangeAnswer {
     pub replayed: bool,
     /// The revision that a block or an unblock has made.
     pub block_revision: Option<u32>,
+    /// Whether the ledger's standby has it, if it is a restriction and there is one. If not, a promotion
+    /// could lose it, so send it again later.
+    pub saved_at_standby: Option<bool>,
 }
 
 impl Client {
@@ -106,6 +109,8 @@ impl Client {
 }
 
 fn changed(reply: MemberReply) -> Option<OwnChangeAnswer> {
-    let MemberReply::Changed { replayed, block_revision } = reply else { return None };
-    Some(OwnChangeAnswer { replayed, block_revision })
+    let MemberReply::Changed { replayed, block_revision, saved_at_standby } = reply else {
+        return None;
+    };
+    Some(OwnChangeAnswer { replayed, block_revision, saved_at_standby })
 }

@@ -3,12 +3,15 @@
 //! Sending an amendment to one node would be enough, because nodes spread the policy by gossip.
 //! Sending it to each node confirms that each has saved it to disk.
 
+use std::time::Duration;
+
 use config::{Amendment, Cluster, Policy, Serial, Site, VouchRequest, Vouched};
 use futures_util::future::join_all;
 use hyper::Method;
-use service::Caller;
+use serde_json::Value;
+use service::{Caller, STANDBY_WAIT};
 
-use crate::json::Failure;
+use crate::json::{Failure, TIMEOUT};
 use crate::{AttemptError, Endpoint, KnownLedger};
 
 /// One node's answer.
@@ -18,6 +21,8 @@ pub struct NodePolicy {
     pub policy: Policy,
     /// The serial number of the certificate that the node presented.
     pub serial: Serial,
+    /// Whether the ledger's standby has the amendment, if it is a restriction and there is one.
+    pub saved_at_standby: Option<bool>,
 }
 
 /// Why a node did not give its policy.
@@ -36,8 +41,10 @@ pub async fn policies(
     amendment: Option<&Amendment>,
 ) -> Result<Vec<(String, Result<NodePolicy, NoPolicy>)>, config::Error> {
     let (endpoints, ledger) = operators_endpoints(cluster)?;
+    let may_wait = cluster.standby.is_some() && amendment.is_some_and(Amendment::may_restrict);
+    let timeout = if may_wait { TIMEOUT + STANDBY_WAIT } else { TIMEOUT };
     let answer = async |endpoint: Endpoint| {
-        let answer = ask(&endpoint, amendment).await;
+        let answer = ask(&endpoint, amendment, timeout).await;
         (endpoint.name, answer.map_err(|Failure { why, serial, .. }| NoPolicy { why, serial }))
     };
     let answers = join_all(endpoints.into_iter().map(answer)).await;
@@ -75,13 +82,22 @@ pub(crate) fn operators_endpoints(
     Ok((endpoints, ledger))
 }
 
-async fn ask(endpoint: &Endpoint, amendment: Option<&Amendment>) -> Result<NodePolicy, Failure> {
+async fn ask(
+    endpoint: &Endpoint,
+    amendment: Option<&Amendment>,
+    timeout: Duration,
+) -> Result<NodePolicy, Failure> {
     let (method, body) = match amendment {
         Some(amendment) => {
             (Method::POST, serde_json::to_vec(amendment).map_err(AttemptError::because)?)
         }
         None => (Method::GET, Vec::new()),
     };
-    let (policy, serial) = endpoint.call_json(method, "/v1/policy", body).await?;
-    Ok(NodePolicy { policy, serial })
+    let (json, serial): (Value, _) =
+        endpoint.call_json_within(timeout, method, "/v1/policy", body).await?;
+    let saved_at_standby = json["saved_at_standby"].as_bool();
+    let unreadable =
+        |error| Failure { serial: Some(serial), ..AttemptError::because(error).into() };
+    let policy = serde_json::from_value(json).map_err(unreadable)?;
+    Ok(NodePolicy { policy, serial, saved_at_standby })
 }

@@ -10,7 +10,7 @@ use serde_json::{Map, Value, json};
 use service::Status;
 
 use crate::commands::require_status;
-use crate::report::Report;
+use crate::report::{Report, standby_line};
 use crate::runtime::block_on;
 
 pub const NO_MAJORITY: &str =
@@ -95,10 +95,19 @@ impl Answers {
                 self.describe_failures()
             );
         }
+        // One node's word is enough, because the standby merges what they all give it.
+        let saved_at_standby =
+            self.heard.iter().filter_map(|(_, answer)| answer.saved_at_standby).max();
+        text.extend(
+            standby_line(saved_at_standby).strip_prefix('\n').map(|line| format!("{line}\n")),
+        );
         text += doubt.unwrap_or_default();
         let unreached: Map<_, _> =
             self.unheard.iter().map(|(name, why)| (name.clone(), why.to_string().into())).collect();
-        (json!({ "amendment": amendment, "saved_at": saved_at, "unreached": unreached }), text)
+        let mut json =
+            json!({ "amendment": amendment, "saved_at": saved_at, "unreached": unreached });
+        saved_at_standby.into_iter().for_each(|saved| json["saved_at_standby"] = saved.into());
+        (json, text)
     }
 
     pub fn describe_failures(&self) -> String {

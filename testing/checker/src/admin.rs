@@ -68,7 +68,7 @@ impl From<AdminRequest> for Call {
 impl AdminAnswer {
     fn of(reply: &Reply) -> Option<Self> {
         Some(match *reply {
-            Reply::Changed { refusal, replayed } => Self::Changed { refusal, replayed },
+            Reply::Changed { refusal, replayed, .. } => Self::Changed { refusal, replayed },
             Reply::Cutoff(ref cutoff) => Self::Cutoff(Cutoff::clone(cutoff)),
             Reply::UnknownCutoff => Self::UnknownCutoff,
             Reply::Conflict => Self::Conflict,

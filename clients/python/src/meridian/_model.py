@@ -392,6 +392,17 @@ class NoAnswer(MeridianError):
     """The timeout passed, or the client was closed. It is safe to repeat the call."""
 
 
+class NotAtStandby(MeridianError):
+    """The block is in force with this `revision`, but a promotion could lose it. Repeat the call."""
+
+    def __init__(self, revision: int) -> None:
+        super().__init__(revision)
+        self.revision = revision
+
+    def __str__(self) -> str:
+        return "the block is in force, but not yet saved at the standby"
+
+
 class Refused(MeridianError):
     """The ledger refused the call, and that is final. `reason` is a stable code, such as `forbidden`."""
 

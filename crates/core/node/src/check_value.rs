@@ -154,8 +154,9 @@ mod tests {
     #[test]
     #[should_panic(expected = "this node's memory is corrupt")]
     fn a_reply_that_has_changed_while_it_waited_is_not_given() {
-        let mut reply = Sealed::from(Reply::Changed { refusal: None, replayed: false });
-        *reply.corrupt() = Reply::Changed { refusal: None, replayed: true };
+        let mut reply =
+            Sealed::from(Reply::Changed { refusal: None, replayed: false, saved_at_standby: None });
+        *reply.corrupt() = Reply::Changed { refusal: None, replayed: true, saved_at_standby: None };
         reply.open();
     }
 

@@ -47,8 +47,8 @@ pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage,
 pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResult};
 pub use roles::{Role, Roles};
 pub use standby::{
-    PartitionPosition, STANDBY_LAG_MAX_MS, StandbyMachine, StandbyPosition, StandbyReport,
-    StandbyStatus, StandbyStop, standby_operator,
+    PartitionPosition, STANDBY_LAG_MAX_MS, STANDBY_WAIT, StandbyMachine, StandbyPosition,
+    StandbyReport, StandbyStatus, StandbyStop, standby_operator,
 };
 pub use status::{
     CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, OpenHolds, PartitionStatus,
@@ -282,6 +282,8 @@ pub enum Reply {
     Changed {
         refusal: Option<Refusal>,
         replayed: bool,
+        /// The API sets this for a restriction, if the ledger has a standby.
+        saved_at_standby: Option<bool>,
     },
     /// The part of the cut-off that the caller may see.
     Cutoff(Box<CutoffReport>),
@@ -313,6 +315,20 @@ pub enum Reply {
     /// This is not a final outcome: the call was refused, or its outcome is not known here. Send
     /// the same call again, to either site.
     Retry(RetryReason),
+}
+
+impl Reply {
+    /// That field, if this says that a change has been made.
+    pub fn saved_at_standby(&mut self) -> Option<&mut Option<bool>> {
+        match self {
+            Self::Changed { refusal: None, saved_at_standby, .. } => Some(saved_at_standby),
+            Self::Member(reply) => match &mut **reply {
+                MemberReply::Changed { saved_at_standby, .. } => Some(saved_at_standby),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]

@@ -39,6 +39,8 @@ pub enum MemberReply {
     Changed {
         replayed: bool,
         block_revision: Option<u32>,
+        /// The API sets this for a restriction, if the ledger has a standby.
+        saved_at_standby: Option<bool>,
     },
     /// Nothing changed. A refusal is not stored, so the same call may succeed later.
     Refused(OwnRefusal),

@@ -96,6 +96,11 @@ impl Restriction {
     pub fn may_be_lifted(self) -> bool {
         matches!(self, Self::Lifted | Self::ImposedOrLifted)
     }
+
+    /// Whether the answer waits until the ledger's standby has the act, so that a promotion cannot lose it.
+    pub fn may_be_imposed(self) -> bool {
+        matches!(self, Self::Imposed | Self::ImposedOrLifted)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]

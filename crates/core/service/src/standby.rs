@@ -1,11 +1,16 @@
 //! What a standby in a far region tells the ledger that it follows.
 
+use std::time::Duration;
+
 use std::fmt;
 
 use model::{ArchiveDigest, ArchiveOffset, Epoch, ExecutionDigest, OperatorName, Timestamp};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
+
+/// How long the answer to a restriction waits for the standby.
+pub const STANDBY_WAIT: Duration = Duration::from_secs(2);
 
 /// A standby that is this far behind is reported to the operator.
 pub const STANDBY_LAG_MAX_MS: u64 = 5_000;

@@ -184,14 +184,16 @@ pub fn change_own(
                 ("unblock", client.unblock_own(member, account, revision, ledger).await)
             }
         };
-        let OwnChangeAnswer { replayed, block_revision } = answer?;
+        let OwnChangeAnswer { replayed, block_revision, saved_at_standby } = answer?;
         let earlier = if replayed { " (it was so already)" } else { "" };
         let note = if matches!(action, OwnAction::Unblock(_)) {
             "\nAn operator's block, if any, stays"
         } else {
             ""
         };
-        let text = format!("{verb} account {account}, as member {member}: done{earlier}{note}");
-        Ok((MemberReply::Changed { replayed, block_revision }, text))
+        let standby = crate::report::standby_line(saved_at_standby);
+        let text =
+            format!("{verb} account {account}, as member {member}: done{earlier}{note}{standby}");
+        Ok((MemberReply::Changed { replayed, block_revision, saved_at_standby }, text))
     })
 }

@@ -283,3 +283,68 @@ fn a_standby_that_is_given_up_stops() {
     dir.succeed("lab start all --dir .");
     regions.pay(NEAR, 1);
 }
+
+/// Each is a command, and is safe to repeat.
+fn restrictions() -> [String; 6] {
+    [
+        "accounts block 1 --member 7 --revision 0".into(),
+        format!("members suspend 8 --id {}", id(60)),
+        format!("accounts set-limit 3 --limit 5 --id {}", id(61)),
+        "certs revoke --member 9".into(),
+        "limits set 7 --reads 50".into(),
+        format!("approvals on --id {}", id(62)),
+    ]
+}
+
+#[test]
+fn a_restriction_acts_at_once_and_is_confirmed_only_when_a_promotion_would_keep_it() {
+    let regions = Regions::new();
+    let dir = &regions.0;
+    let near = |words: &str| dir.succeed(&format!("{words} {NEAR}"));
+    assert_eq!(near("accounts set-limit 3 --limit 900")["saved_at_standby"], true);
+    assert_eq!(near("accounts unblock 3").get("saved_at_standby"), None);
+
+    dir.succeed("lab kill standby --dir .");
+    assert_eq!(regions.pay(NEAR, 1)["outcome"], "settled");
+    let body = json!({ "id": id(63), "action": "block", "account": "3" });
+    let blocked =
+        https(&dir.cluster(), Caller::Operator, "a1", "POST /v1/changes", &body).unwrap().1;
+    assert_eq!(
+        (&blocked["outcome"], &blocked["saved_at_standby"]),
+        (&json!("done"), &json!(false))
+    );
+    for words in &restrictions()[..5] {
+        assert_eq!(near(words)["saved_at_standby"], false, "{words}");
+    }
+    assert_eq!(near("balance 1")["status"], "blocked");
+
+    dir.succeed("lab start standby --dir .");
+    for words in restrictions() {
+        until(|| near(&words)["saved_at_standby"] == true);
+    }
+    dir.succeed("lab wipe all --dir .");
+    dir.succeed(PROMOTE);
+    regions.assert_promoted_with("99");
+    let far = |words: &str| dir.succeed(&format!("{words} {FAR}"));
+    let statuses = [1, 2, 3].map(|account| far(&format!("balance {account}"))["status"].clone());
+    assert_eq!(statuses, ["blocked", "suspended", "blocked"]);
+    assert_eq!(far("balance 3")["overdraft_limit"], "5");
+    assert_eq!(far("approvals list")["two_person"], true);
+    let policy =
+        https(&regions.far(), Caller::Operator, "b1", "GET /v1/policy", &Value::Null).unwrap().1;
+    assert_eq!(policy["limits"]["7"]["limit"]["reads_per_s"], 50, "{policy}");
+    let refusal = https(&regions.far(), member(9), "b1", "GET /livez", &Value::Null).unwrap().1;
+    assert_eq!(refusal["reason"], "certificate_revoked");
+}
+
+#[test]
+fn without_a_standby_no_answer_speaks_of_one() {
+    let dir = three_banks();
+    for words in restrictions() {
+        assert_eq!(
+            dir.succeed(&format!("{words} {NEAR}")).get("saved_at_standby"),
+            None,
+            "{words}"
+        );
+    }
+}

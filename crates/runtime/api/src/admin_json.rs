@@ -111,10 +111,24 @@ pub(crate) struct ChangeResult {
     #[serde(flatten)]
     change: ChangeAndOutcome,
     replayed: bool,
+    /// Present for a restriction that was made, if the ledger has a standby. If it is false, the restriction is in
+    /// force, but a promotion could lose it. Send the same request again to find out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    saved_at_standby: Option<bool>,
 }
 
-pub fn changed(id: AdminOpId, change: Change, refusal: Option<Refusal>, replayed: bool) -> Value {
-    sorted(ChangeResult { change: ChangeAndOutcome::new(id, change, refusal), replayed })
+pub fn changed(
+    id: AdminOpId,
+    change: Change,
+    refusal: Option<Refusal>,
+    replayed: bool,
+    saved_at_standby: Option<bool>,
+) -> Value {
+    sorted(ChangeResult {
+        change: ChangeAndOutcome::new(id, change, refusal),
+        replayed,
+        saved_at_standby,
+    })
 }
 
 pub fn time(unix_ms: u64) -> String {

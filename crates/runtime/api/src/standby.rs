@@ -27,8 +27,6 @@ const CUT_TIMEOUT: Duration = Duration::from_millis(300);
 /// A standby fetches the parts of a cut one round trip after it was made. These last for several seconds,
 /// and for half a second if all nodes ask as often as they may.
 const CUTS_KEPT: usize = 64;
-/// How long an answer waits for the standby.
-const SAVED_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct StandbyLink {
     pub(crate) ledger: Uuid,
@@ -212,5 +210,5 @@ pub(crate) async fn has_everything(backend: &Arc<dyn Backend>, policy: &PolicyFi
         };
         _ = link.machines.subscribe().wait_for(|machines| machines.values().any(has_both)).await;
     };
-    timeout(SAVED_WITHIN, saved).await.map_or(Saved::NotYet, |()| Saved::Yes)
+    timeout(service::STANDBY_WAIT, saved).await.map_or(Saved::NotYet, |()| Saved::Yes)
 }

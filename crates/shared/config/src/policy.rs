@@ -104,6 +104,11 @@ pub struct Amendment {
 }
 
 impl Amendment {
+    /// Whether it concerns who may call, or how often.
+    pub fn may_restrict(&self) -> bool {
+        !self.revoke.is_empty() || !self.limits.is_empty()
+    }
+
     pub fn only_revokes(&self) -> bool {
         let Self {
             revoke: _,

@@ -256,10 +256,13 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
         Reply::MachinesRefused(why) => {
             reply::Kind::MachinesRefused(Problem::machines_refused(why).into())
         }
-        Reply::Changed { refusal, replayed } => reply::Kind::Changed(proto::Changed {
-            replayed,
-            refusal: refusal.map(Numbered::number),
-        }),
+        Reply::Changed { refusal, replayed, saved_at_standby } => {
+            reply::Kind::Changed(proto::Changed {
+                replayed,
+                saved_at_standby,
+                refusal: refusal.map(Numbered::number),
+            })
+        }
         Reply::Cutoff(cutoff) => reply::Kind::Cutoff(admin::encode_cutoff(&cutoff)),
         Reply::UnknownCutoff => reply::Kind::UnknownCutoff(Problem::unknown_cutoff().into()),
         Reply::Audit(entries) => reply::Kind::Audit(proto::AuditPage {
@@ -329,8 +332,8 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
             Reply::MachinesChanged(serde_json::from_str(&json).ok()?)
         }
         reply::Kind::MachinesRefused(why) => Reply::MachinesRefused(why.message.into()),
-        reply::Kind::Changed(proto::Changed { replayed, refusal }) => {
-            Reply::Changed { refusal: admin::decode_refusal(refusal)?, replayed }
+        reply::Kind::Changed(proto::Changed { replayed, refusal, saved_at_standby }) => {
+            Reply::Changed { refusal: admin::decode_refusal(refusal)?, replayed, saved_at_standby }
         }
         reply::Kind::Cutoff(cutoff) => Reply::Cutoff(admin::decode_cutoff(cutoff)?.into()),
         reply::Kind::UnknownCutoff(_) => Reply::UnknownCutoff,
@@ -365,9 +368,11 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         reply::Kind::Position(position) => members::decode_position(*position)?.into(),
         reply::Kind::Accounts(list) => members::decode_accounts(list)?.into(),
         reply::Kind::Declines(list) => members::decode_declines(list)?.into(),
-        reply::Kind::OwnChanged(proto::OwnChanged { replayed, block_revision }) => {
-            MemberReply::Changed { replayed, block_revision }.into()
-        }
+        reply::Kind::OwnChanged(proto::OwnChanged {
+            replayed,
+            block_revision,
+            saved_at_standby,
+        }) => MemberReply::Changed { replayed, block_revision, saved_at_standby }.into(),
         reply::Kind::OwnRefused(it) => MemberReply::Refused(own_refusal(&it.reason)?).into(),
         reply::Kind::Invalid(it) => PaymentReply::Invalid(bad_step(&it.reason)?).into(),
     })

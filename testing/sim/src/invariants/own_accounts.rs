@@ -30,7 +30,7 @@ impl World<'_> {
         self.clients.calls.iter().filter_map(move |sent| match (&sent.call, sent.reply.as_ref()?) {
             (Call::Member(of, call), (at, Reply::Member(told)))
                 if (*of, *at < before) == (member, true)
-                    && let MemberReply::Changed { replayed, block_revision } = **told =>
+                    && let MemberReply::Changed { replayed, block_revision, .. } = **told =>
             {
                 Some((changed_account(call)?, replayed, block_revision))
             }
@@ -53,7 +53,7 @@ impl World<'_> {
         let opened = self.own_openings().filter(|it| it.1 == member).count() as u32;
         check!(opened <= QUOTA, "member {member} has opened {opened} accounts");
         let is_right = match (call, reply) {
-            (_, &MemberReply::Changed { replayed: false, block_revision })
+            (_, &MemberReply::Changed { replayed: false, block_revision, .. })
                 if earlier(Time::MAX).any(|it| it == (account, false, block_revision)) =>
             {
                 false
@@ -84,7 +84,7 @@ impl World<'_> {
             is_right,
             "{call:?} for member {member} gets {reply:?}, at revisions {known} to {revision}"
         );
-        if let MemberReply::Changed { replayed: false, block_revision } = reply {
+        if let MemberReply::Changed { replayed: false, block_revision, .. } = reply {
             self.trace
                 .coverage
                 .note(block_revision.map_or(Seen::OpenedByMember, |_| Seen::BlockedByMember));

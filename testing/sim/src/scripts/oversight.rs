@@ -45,7 +45,7 @@ fn old_admin_ids_are_found_in_the_archive_after_a_site_is_lost(world: &mut World
     };
     world.expect("every note is recorded", |world| notes(world) >= 40);
     let again = calls.map(|call| answer(world, call));
-    let replay = Reply::Changed { refusal: None, replayed: true };
+    let replay = Reply::Changed { refusal: None, replayed: true, saved_at_standby: None };
     check!(again == [replay, first[1].clone(), Reply::Noted], "{first:?} became {again:?}");
     check!(notes(world) == 40, "the audit log has {} notes", notes(world));
 }

@@ -678,7 +678,7 @@ fn change(world: &mut World, change: Change, refusal: Option<Refusal>) {
     let id = TransferId(u128::MAX - world.clients.calls.len() as u128);
     let call = Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into());
     let call = world.call(A1.id(), Caller::Operator, call);
-    expect_reply(world, call, Reply::Changed { refusal, replayed: false });
+    expect_reply(world, call, Reply::Changed { refusal, replayed: false, saved_at_standby: None });
 }
 
 /// The call must get a final answer, without a `retry`.

@@ -104,7 +104,7 @@ fn funding_that_the_earlier_release_left_in_the_log_gets_no_conflict(world: &mut
             reply => break reply.cloned(),
         }
     };
-    let done = Reply::Changed { refusal: None, replayed: true };
+    let done = Reply::Changed { refusal: None, replayed: true, saved_at_standby: None };
     check!(reply == Some(done), "a funding that takes effect gets {reply:?}");
 }
 

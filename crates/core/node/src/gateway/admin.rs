@@ -120,9 +120,11 @@ impl AdminTask {
                 };
                 match (outcome, report) {
                     _ if outcome.admin_op() != Some((op.id, op.action)) => Some(Reply::Conflict),
-                    (AdminOutcome::Changed { refusal, .. }, _) => {
-                        Some(Reply::Changed { refusal, replayed: first_call != Some(origin) })
-                    }
+                    (AdminOutcome::Changed { refusal, .. }, _) => Some(Reply::Changed {
+                        refusal,
+                        replayed: first_call != Some(origin),
+                        saved_at_standby: None,
+                    }),
                     (AdminOutcome::CutOff { cutoff, .. }, None) => {
                         *self = Self::cutoff(Some(cutoff), Caller::Operator);
                         self.start(origin, outbox);

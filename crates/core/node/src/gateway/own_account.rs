@@ -86,7 +86,11 @@ impl OwnAccountTask {
         if tried != self.revision {
             return None;
         }
-        let done = |replayed, block_revision| MemberReply::Changed { replayed, block_revision };
+        let done = |replayed, block_revision| MemberReply::Changed {
+            replayed,
+            block_revision,
+            saved_at_standby: None,
+        };
         let is_probe = self.blocks_anyway && tried == Some(0);
         let refusal = match change {
             OwnChange::AlreadyMade if is_probe => return self.aim_at((1, false), origin, outbox),
@@ -156,7 +160,11 @@ mod tests {
         let mut hear = |change, tried| task.on_change(change, Some(tried), CallRef(0), &mut outbox);
         assert_eq!(hear(OwnChange::Stale(2), 0), None);
         assert_eq!(hear(OwnChange::Made, 1), None);
-        let made = MemberReply::Changed { replayed: false, block_revision: Some(3) };
+        let made = MemberReply::Changed {
+            replayed: false,
+            block_revision: Some(3),
+            saved_at_standby: None,
+        };
         assert_eq!(hear(OwnChange::Made, 3), Some(made.into()));
     }
 

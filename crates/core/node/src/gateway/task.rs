@@ -328,7 +328,10 @@ impl Task {
             }
             (Self::ConfirmBlocks(_), Response::ChangedOwn(change, _)) => {
                 let replayed = change != OwnChange::Made;
-                Some(MemberReply::Changed { replayed, block_revision: None }.into())
+                Some(
+                    MemberReply::Changed { replayed, block_revision: None, saved_at_standby: None }
+                        .into(),
+                )
             }
             (Self::Admin(task), response) => {
                 task.change(|it| it.on_response(response, origin, outbox))

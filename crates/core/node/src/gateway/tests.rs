@@ -571,7 +571,9 @@ fn full_disks_ration_the_operators_acts_and_keep_room_for_a_block() {
 fn a_refusal_that_is_not_stored_is_final_only_without_a_copy_in_the_log() {
     let over_quota = Reply::from(MemberReply::Refused(OwnRefusal::OverQuota));
     let taken = Reply::from(MemberReply::Refused(OwnRefusal::AccountTaken));
-    let done = |replayed| Reply::from(MemberReply::Changed { replayed, block_revision: None });
+    let done = |replayed| {
+        Reply::from(MemberReply::Changed { replayed, block_revision: None, saved_at_standby: None })
+    };
     for (copies, result, expected) in [
         (1, OwnChange::OverQuota, over_quota),
         (2, OwnChange::OverQuota, Reply::Retry(RetryReason::OutcomeUnknown)),

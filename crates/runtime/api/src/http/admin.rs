@@ -77,8 +77,8 @@ fn show_cutoff(reply: Reply) -> Response {
 pub(super) async fn make_change(session: Caller, request: Request) -> Response {
     let (id, change) = change(&request::body(request, SMALL_BYTES_MAX).await?)?;
     match session.call(Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into())).await {
-        Reply::Changed { refusal, replayed } => {
-            Ok(Json(admin_json::changed(id, change, refusal, replayed)))
+        Reply::Changed { refusal, replayed, saved_at_standby } => {
+            Ok(Json(admin_json::changed(id, change, refusal, replayed, saved_at_standby)))
         }
         other => Err(refusal(other).into()),
     }

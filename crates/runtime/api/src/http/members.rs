@@ -225,6 +225,10 @@ pub(super) struct OwnChangeResult {
     replayed: bool,
     /// The revision that a block or an unblock has made.
     block_revision: Option<u32>,
+    /// Present for a restriction that was made, if the ledger has a standby. If it is false, the restriction is in
+    /// force, but a promotion could lose it. Send the same request again to find out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    saved_at_standby: Option<bool>,
 }
 
 /// The JSON form of a reply to a member, unless that is a refusal.
@@ -251,8 +255,8 @@ pub fn member_json(member: MemberId, reply: &MemberReply) -> Result<Value, Probl
             listed_after: list.listed_after.into(),
             r#final: list.is_final,
         }),
-        &MemberReply::Changed { replayed, block_revision } => {
-            sorted(OwnChangeResult { outcome: "done", replayed, block_revision })
+        &MemberReply::Changed { replayed, block_revision, saved_at_standby } => {
+            sorted(OwnChangeResult { outcome: "done", replayed, block_revision, saved_at_standby })
         }
         &MemberReply::Refused(why) => return Err(why.into()),
     })

@@ -124,7 +124,7 @@ pub(super) fn all() -> Vec<Route> {
         post("/v1/machines", ChangeMachines, super::change_machines)
             .types::<MachineChange, Status>(),
         get("/v1/policy", ReadPolicy, policy::read).types::<(), Policy>(),
-        post("/v1/policy", AmendPolicy, policy::amend).types::<Amendment, Policy>(),
+        post("/v1/policy", AmendPolicy, policy::amend).types::<Amendment, policy::AmendedPolicy>(),
         post("/v1/vouch", Vouch, vouch::vouch).types::<VouchRequest, Vouched>(),
         post("/v1/upgrade", Upgrade, upgrade::upgrade)
             .types::<upgrade::UpgradeRequest, upgrade::Upgraded>(),

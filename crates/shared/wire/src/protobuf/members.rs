@@ -115,8 +115,12 @@ pub(super) fn encode_reply(reply: MemberReply) -> reply::Kind {
             listed_after_unix_ms: list.listed_after.0,
             is_final: list.is_final,
         }),
-        MemberReply::Changed { replayed, block_revision } => {
-            reply::Kind::OwnChanged(proto::OwnChanged { replayed, block_revision })
+        MemberReply::Changed { replayed, block_revision, saved_at_standby } => {
+            reply::Kind::OwnChanged(proto::OwnChanged {
+                replayed,
+                block_revision,
+                saved_at_standby,
+            })
         }
         MemberReply::Refused(why) => reply::Kind::OwnRefused(Problem::from(why).into()),
     }

@@ -391,7 +391,9 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Blocks one of the member's accounts. The result is the new {@link Account#blockRevision}.
+   * Blocks one of the member's accounts. The result is the new {@link Account#blockRevision}. It
+   * fails with {@link MeridianException.NotAtStandby} if the ledger has a standby, and that lacks
+   * the block after two seconds.
    *
    * @param revision the one that you last saw, so that a late copy cannot undo a newer unblock
    */
@@ -448,7 +450,14 @@ public final class Client implements AutoCloseable {
             .call(Wire.Call.newBuilder().setOwnChange(sent))
             .thenCompose(reply -> pinned.confirm(sent, reply));
     return expect(answer, KindCase.OWN_CHANGED)
-        .thenApply(reply -> reply.getOwnChanged().getBlockRevision());
+        .thenApply(reply -> revisionOf(reply.getOwnChanged()));
+  }
+
+  private static int revisionOf(Wire.OwnChanged changed) {
+    if (changed.hasSavedAtStandby() && !changed.getSavedAtStandby()) {
+      throw new MeridianException.NotAtStandby(changed.getBlockRevision());
+    }
+    return changed.getBlockRevision();
   }
 
   private Stream<StatementPage> statement(Wire.StatementQuery.Builder query) {

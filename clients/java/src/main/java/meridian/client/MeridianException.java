@@ -20,6 +20,21 @@ public abstract sealed class MeridianException extends RuntimeException {
     }
   }
 
+  /** The block is in force, but a promotion of the standby could lose it. Repeat the call. */
+  public static final class NotAtStandby extends MeridianException {
+    private final int revision;
+
+    NotAtStandby(int revision) {
+      super("the block is in force, but not yet saved at the standby");
+      this.revision = revision;
+    }
+
+    /** The revision that the block has made. */
+    public int revision() {
+      return revision;
+    }
+  }
+
   /** Which of the transfers that the old ledger acknowledged may be missing from the new one. */
   public enum Loss {
     /** No acknowledged transfer is missing. */

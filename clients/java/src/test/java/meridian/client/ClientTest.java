@@ -887,6 +887,15 @@ class ClientTest {
   }
 
   @Test
+  void aBlockThatTheStandbyLacksIsNotConfirmed() {
+    home.script = call -> reply("own_changed { block_revision: 3 saved_at_standby: false }");
+    var failure = failureOf(client.blockAccount(7, 12, 2));
+    assertEquals(3, assertInstanceOf(MeridianException.NotAtStandby.class, failure).revision());
+    home.script = call -> reply("own_changed { block_revision: 3 saved_at_standby: true }");
+    assertEquals(3, client.blockAccount(7, 12, 2).join());
+  }
+
+  @Test
   void anUnblockThatWasDecidedOnInTheOldLedgerIsNotSentToTheNew() {
     meetTheNewLedger();
     client.acceptLedger(NEW);
