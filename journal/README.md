@@ -61,6 +61,8 @@ These ten decisions explain the system, and are best read in this order.
 - [405 Every data node stores that a history was lost](decisions/405-every-node-stores-that-a-history-was-lost.md)
 - [406 Pin the place at which a replica was last heard](decisions/406-pin-the-place-where-a-replica-was-last-heard.md)
 - [407 Ask the hypervisor whether the machine is a copy](decisions/407-ask-the-hypervisor-about-clones.md)
+- [1020 The other site takes over from a lone site by an ordinary election](decisions/1020-a-handover-is-an-election.md)
+- [1021 A lone site commits only with the witness](decisions/1021-a-lone-site-commits-only-with-the-witness.md)
 - [1060 Two operators may vouch for a machine's disk](decisions/1060-operators-vouch-for-the-disks.md)
 
 ### Transfers and reads
@@ -381,6 +383,7 @@ These ten decisions explain the system, and are best read in this order.
 
 These patches are not part of the product.
 
+- [Holding back only the execution of a lone site's entries](experiments/hold-only-execution/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
 - [What execution costs](experiments/execution-cost/README.md)
 - [Ways to tell a damaged write from a torn one](experiments/one-sync/README.md)
@@ -853,7 +856,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-44](bugs/replication-44-a-false-hash-from-the-witness-blocks-an-election.md) | A false hash from the witness blocks an election, even after that witness has been stopped | Fixed |
 | [replication-47](bugs/replication-47-restarts-kept-an-idle-log-growing.md) | The log of an idle node kept growing if the node often restarted | Fixed |
 | [replication-53](bugs/replication-53-a-commit-is-announced-late-after-a-restart.md) | After a restart behind a partial cut, one site learnt of every commit a tick late | Fixed |
-| [replication-61](bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md) | A site on disks from when it served alone served again, if the witness had missed the release or lost its disk | Partly fixed |
+| [replication-61](bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md) | A site on disks from when it served alone served again, if the witness had missed the release or lost its disk | Fixed |
 | [replication-62](bugs/replication-62-a-site-serves-on-after-the-release-of-its-grant.md) | A site that had resumed on old disks went on settling after the release of its grant | Fixed |
 | [replication-63](bugs/replication-63-a-given-up-site-answers-stale-reads.md) | A site that a recovery had given up went on answering reads | Fixed |
 | [replication-64](bugs/replication-64-the-pause-for-a-snapshot-hid-the-revert.md) | The pause for a snapshot hid a later revert to that snapshot | Fixed |

@@ -7,7 +7,7 @@
 ## The waits
 | Faults | Expected failure |
 |---|---|
-| A lone site is cut from the witness, and loses its leader | `lone_site_that_is_cut_from_the_witness_loses_its_leader` |
+| A lone site is cut from the witness, and loses its leader. This no longer waits, because [the other site takes over](../decisions/1020-a-handover-is-an-election.md) | `lone_site_that_is_cut_from_the_witness_loses_its_leader` |
 | A lone site's third machine restarts while the witness is down | `lone_site_gets_a_machine_back_while_the_witness_is_down` |
 | A site dies just after a learner of the other has got a dead machine's vote | `site_dies_just_after_a_learner_of_the_other_has_got_a_vote` |
 | A reverted leader leaves two uncommitted branches on three replicas each. With every fault healed, the status asks an operator to choose | `two_uncommitted_branches_of_a_reverted_leader_need_no_operator` |

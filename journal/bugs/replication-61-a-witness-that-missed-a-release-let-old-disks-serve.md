@@ -1,6 +1,6 @@
 # replication-61: A site on disks from when it served alone served again, if the witness had missed the release or lost its disk
 
-**Status:** Fixed, but for [three cases](#why-those-three-stay).
+**Status:** Fixed. The first of [three cases](#why-those-three-stay) stayed until [a lone site had to commit with the witness](#the-first-case-ends). In the other two, every disk that had the transfer has gone back, which is replication-2.
 
 **Found by:** A testing model of the core, on real processes.
 
@@ -62,13 +62,17 @@ In each, what site A and the witness have and hear is the same as in a harmless 
 | Every machine of site B has missed or lost what followed | Nothing followed T, and everything lost power |
 | The witness's do too, and T is just after a recovery | The first start after that recovery |
 
-The first and the last could be made to wait for an operator, but one who has the same evidence could only confirm them. `lone_site_goes_back_beside_a_witness_that_has_missed_everything` is the first, and is expected to fail.
+The first and the last could be made to wait for an operator, but one who has the same evidence could only confirm them. `lone_site_goes_back_beside_a_witness_that_has_missed_everything` is the first.
 The test of [replication-2](replication-2-a-quorum-of-empty-disks.md#why-old-disks-can-pass) stands for the others, in which every disk that had the transfer has gone back.
 
 In the first, site B's disks still have the transfer, so it is not only a matter of disks that go back. It is two promised histories, one after the other.
 Until site A's disks go back, both sites see a dead witness, and must serve. From then on, site A and the witness see a power loss beside a dead site, and must serve too.
 A fix must give up one of those two. The cheaper is that the returning site can stand in for a dead witness.
-[An attempt at that](../experiments/witness-permits-contact/README.md) ends this loss in the simulator, but is unfinished. So a fix is still left to try.
+[An attempt at that](../experiments/witness-permits-contact/README.md) ends this loss in the simulator, but is unfinished. 
 
 ## A witness that was frozen
 That case also passed if the witness had not run on, but had been frozen. [replication-900](replication-900-a-frozen-witness-vouched-for-old-disks.md) has the trace, the fix and what remains.
+
+## The first case ends
+A returning site no longer stands in for the witness. While the voters are in one site, every commit waits for the witness's fsync, and so does the change of voters that ends that: [decision 1021](../decisions/1021-a-lone-site-commits-only-with-the-witness.md).
+The witness's position is therefore past any disk that lacks an answer. `lone_site_goes_back_beside_a_witness_that_has_missed_everything` is an ordinary script, and fails without the rule `WitnessFirst`.

@@ -1,6 +1,6 @@
 # replication-900: A witness that froze while a site was down vouched for the other site's old disks
 
-**Status:** Fixed. What [remained](#what-remained) needed bare majorities, and wide quorums now hold under any rules. A witness that is only cut off, or whose own clock shows no jump of over a second, is the open case of [replication-61](replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md#why-those-three-stay).
+**Status:** Fixed. What [remained](#what-remained) needed bare majorities, and wide quorums now hold under any rules. A witness that is only cut off, or whose own clock shows no jump of over a second, was the last case of [replication-61](replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md#the-first-case-ends). A lone site now commits nothing while the witness is frozen, so the scripts below remove that rule to reach their situation.
 
 **Found by:** A model, in a draft of a simulator script. It took the loss for fault A. Another model traced it, and repeated it on real processes.
 

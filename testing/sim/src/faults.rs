@@ -113,8 +113,7 @@ impl World<'_> {
         let rng = self.streams.of(Purpose::Process(id));
         let (now, incarnation, reading) = (self.now, rng.nonce(), rng.up_to(ms(5000)));
         let first_iteration = now + rng.up_to(TICK);
-        let (stored, topology) =
-            (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());
+        let (stored, topology) = (self.machine(id).load(), self.machine(id).topology.clone());
         let unix_ms = self.machine_mut(id).wall_clock.read(now).0;
         // The order must not matter, so the nodes differ in it.
         let run_side_by_side: node::RunSideBySide = match id.0 % 2 {
@@ -344,6 +343,17 @@ impl World<'_> {
         let count = self.network.release(self.now, which);
         say!(self, Events, "RELEASE {count} held packets");
         count
+    }
+
+    /// The other site is the one that may serve from now on. A cut is recorded as two, so that this does not count as
+    /// breaking P5, while any later answer of the first site does.
+    pub fn note_change_of_sides(&mut self) {
+        if self.network.sites_are_cut() {
+            let again = self.now + Time::from_nanos(1);
+            self.clients
+                .cuts
+                .extend([(self.now, checker::Fault::LinkHealed), (again, checker::Fault::LinkCut)]);
+        }
     }
 
     fn change_both_ways(&mut self, one: Nodes, other: Nodes, change: impl Fn(&mut Link) + Copy) {

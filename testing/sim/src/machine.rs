@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
-use node::disk::Done;
+use node::disk::{Done, Stored};
 use node::{CallId, Input, Node, Time, ToExecution, ToReplication};
 use recovery::UpToDateTimer;
 use replication::{Maintenance, NodeId, Topology};
@@ -85,6 +85,15 @@ impl Machine {
             swapped_out: Vec::new(),
             maintenance: Maintenance::default(),
         }
+    }
+
+    /// What a process reads from the disk as it starts. Like the real store, this leaves the witness's entries there.
+    pub fn load(&self) -> Stored {
+        let mut stored = self.disk.contents.load();
+        if crate::nodes::W.has(self.id) {
+            stored.log.groups.iter_mut().for_each(|group| group.entries.clear());
+        }
+        stored
     }
 
     pub fn node(&self) -> Option<&Node> {

@@ -62,6 +62,10 @@ impl Envelope {
         self.packet().map(Packet::kind)
     }
 
+    pub fn raft_message(&self) -> Option<&replication::simulation::Message> {
+        Some(&self.packet()?.message()?.message)
+    }
+
     pub fn assertion(&self) -> Option<Assertion> {
         Some(self.packet()?.assertion()?.1)
     }

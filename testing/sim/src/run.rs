@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use replication::simulation::Rule;
 
+use crate::clock::ms;
 use crate::coverage::Coverage;
 use crate::failure::{Failure, Kind};
 use crate::rng::{Purpose, SimRng};
@@ -20,13 +21,13 @@ pub struct Plan {
     /// The script to follow. Without one, the cluster and its faults are random. Every fifth seed
     /// then has disaster recoveries, half of the seeds are certain to have backups, and a third are
     /// certain to have changes of machines. A seventh begin with the first rules, and switch. About a
-    /// quarter have object stores.
+    /// quarter have object stores, and in as many the witness has little or no room for entries.
     pub script: Option<&'static Script>,
     /// A safety rule to switch off, in order to see the checks fail without it.
     pub removed: Option<Rule>,
     /// Whether to switch the wide quorums off as well, which can hide the absence of another rule.
     pub bare_majorities: bool,
-    /// Whether a script that asks for bare majorities gets wide quorums all the same. If it then waits or misses its
+    /// Whether a script that asks for bare majorities, or for commits without the witness, gets every rule all the same. If it then waits or misses its
     /// situation, the run goes on to the final checks.
     pub wide_quorums: bool,
     /// How many machines each site has, for clusters larger than the seed would draw.
@@ -67,6 +68,8 @@ impl Plan {
         setup.tuning.replication.removed = self.removed;
         setup.tuning.replication.bare_majorities = self.bare_majorities
             || !self.wide_quorums && self.script.is_some_and(Script::needs_bare_majorities);
+        setup.tuning.replication.unwitnessed_commits =
+            !self.wide_quorums && self.script.is_some_and(Script::needs_unwitnessed_commits);
         let mut world = World::new(setup, seed, &mut trace);
         say!(world, Events, "{:?}", world.setup);
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
@@ -80,6 +83,14 @@ impl Plan {
                     if seed % 7 == 3 {
                         world.run_an_earlier_release(ledger::Rules::V1);
                     }
+                    let tuning = &mut world.setup.tuning.replication;
+                    tuning.hand_over_after =
+                        [ms(50), ms(300), tuning.hand_over_after][(seed % 19 % 3) as usize];
+                    tuning.witness_bytes_max = match seed % 17 {
+                        0 | 1 => 0,
+                        2..5 => 30_000,
+                        _ => tuning.witness_bytes_max,
+                    };
                     if seed % 13 < 3 {
                         world.add_object_stores();
                     }

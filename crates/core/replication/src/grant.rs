@@ -5,9 +5,8 @@
 //! neither site could settle a transfer that spans them. Only the witness issues grants. Every
 //! packet carries one, and every node stores the greatest that it has seen.
 //!
-//! Invariant: a grant is held until every group has committed its `Close`. It never
-//! expires and is never revoked, because its holder may have acknowledged transfers that the other
-//! site lacks.
+//! Invariant: a grant is held until every group has committed its `Close`, or the other site has
+//! every entry that the witness has acknowledged, and is handed the next one. It never expires.
 //!
 //! `failover::arbitration` decides when a grant is issued and released.
 //!

@@ -46,6 +46,8 @@ pub enum Assertion {
     Acknowledgement(u64),
     /// The witness may count the leader's log through this position.
     Record(LogId),
+    /// The witness may keep the leader's entries through this position.
+    Deposit(LogId),
 }
 
 impl Packet {
@@ -95,6 +97,9 @@ impl Packet {
             Message::Vote { pre_vote: false, granted: true, .. } => Assertion::Vote,
             Message::AppendAck { index, .. } => Assertion::Acknowledgement(index),
             Message::WitnessAppend { position, .. } => Assertion::Record(position),
+            Message::WitnessEntries { ref append, .. } => Assertion::Deposit(
+                append.entries.last().map_or(append.previous, |entry| entry.id).position,
+            ),
             _ => return None,
         };
         Some((*term, assertion))
@@ -108,6 +113,8 @@ impl Packet {
             Message::Append(_)
             | Message::Commit(_)
             | Message::WitnessAppend { .. }
+            | Message::WitnessEntries { .. }
+            | Message::PulledSealed { .. }
             | Message::Pull { .. }
             | Message::Remnants(_)
             | Message::Pulled { .. } => PacketKind::Append,
@@ -247,6 +254,13 @@ pub struct ReplicaProbe {
     pub joint: bool,
     /// The incoming and the outgoing voters. The second set is empty unless the configuration is joint.
     pub halves: [NodeSet; 2],
+    /// Whether a site without votes may take over.
+    pub has_heir: bool,
+    /// At the witness: see `WitnessReport`.
+    pub is_full: bool,
+    pub is_protected: bool,
+    /// The voters of whom it needs a majority, which in an heir's site are that site's replicas.
+    pub own_voters: NodeSet,
     /// The nodes that it would poll after a restart, which include those that have only just lost their votes.
     pub possible_voters: NodeSet,
     /// Whether raft-rs counts other voters than those.
@@ -343,6 +357,14 @@ impl Replicator {
             voters: status.voters.all().iter().collect(),
             joint: status.voters.is_joint(),
             halves: [status.voters.incoming, status.voters.outgoing],
+            has_heir: status.voters.has_heir,
+            is_full: status.witness.is_full,
+            is_protected: status.witness.is_protected,
+            own_voters: self
+                .replicas
+                .get(group)
+                .map(|it| it.own_voters().all())
+                .unwrap_or_default(),
             possible_voters: status.possible_voters,
             miscounts: self.replicas.get(group).is_some_and(|replica| {
                 let counts =
@@ -350,7 +372,7 @@ impl Replicator {
                 self.cluster
                     .topology()
                     .nodes()
-                    .any(|node| counts(node) != status.voters.all().has(node))
+                    .any(|node| counts(node) != replica.own_voters().all().has(node))
             }),
             closing: status.closing,
             closed: status.closed,
@@ -362,7 +384,7 @@ impl Replicator {
 /// The term, the vote and the witness's position in a `GroupWrite::state`.
 pub fn stored_ballot(state: Option<&[u8]>, of_witness: bool) -> (u64, Option<NodeId>, LogId) {
     if of_witness {
-        let WitnessState { term, vote, position, .. } = decode(state);
+        let WitnessState { term, vote, position, .. } = WitnessState::decode(state);
         return (term, vote, position);
     }
     let GroupState { term, vote, .. } = decode(state);

@@ -2,10 +2,12 @@
 //! given a final answer.
 
 use ledger::{AccountId, Decision, Epoch, Outcome, PartitionId, Timestamp, Transfer, TransferId};
-use replication::Site;
+use replication::simulation::{Rule, stored_ballot};
+use replication::{LogId, Site};
 
 use super::logs::group;
 use crate::coverage::Seen;
+use crate::disk::Contents;
 use crate::failure::{check, fail};
 use crate::nodes::{DATA, Nodes, W};
 use crate::triggers::Event;
@@ -58,9 +60,51 @@ impl World<'_> {
             let Some(index) = self.invariants.reference(partition).index_closing(epoch) else {
                 fail!(Unsafe, "P1: epoch {epoch} is answered, and p{} lacks it", partition.0)
             };
-            self.check_durable(partition, index)
+            let in_both_sites = self.check_durable(partition, index);
+            let tuning = &self.setup.tuning.replication;
+            if !in_both_sites
+                && !tuning.unwitnessed_commits
+                && tuning.removed != Some(Rule::WitnessFirst)
+            {
+                self.check_witnessed(partition, index);
+            }
+            in_both_sites
         };
         self.partitions().map(in_both_sites).fold(true, |all, one| all & one)
+    }
+
+    /// Checks that the witness has stored the position of an entry that a lone site has answered from. If it says
+    /// that the site is protected, the entry itself must be there too, or in the other site.
+    fn check_witnessed(&self, partition: PartitionId, index: u64) {
+        let reference = self.invariants.reference(partition);
+        let position = LogId { term: reference.entry(index).expect("it is committed").term, index };
+        let reaches = |disk: &Contents| {
+            let state = disk.logs.get(&group(partition)).map(|log| &log.state[..]);
+            stored_ballot(state, true).2 >= position
+        };
+        // The entry that replaces a witness commits without one, and so do those before it.
+        let is_replaced = self.machine(W.id()).since() > Some(0);
+        check!(
+            is_replaced || self.disks_of(W.id()).any(reaches),
+            "P1: entry {index} of p{} is answered, and the witness has not stored it",
+            partition.0
+        );
+
+        let holds = |node| {
+            self.disks_of(node).any(|disk| disk.holds(group(partition), index, position.term))
+        };
+        let is_in = |site| (self.setup.possible_nodes & Nodes::of_site(site)).iter().any(holds);
+        // It cannot know of damage to an entry that nobody has asked for.
+        let is_promised = self
+            .replica(W.id(), partition)
+            .is_some_and(|it| it.is_protected && it.durable >= position)
+            && self.view(W.id()).grant.holder().is_some()
+            && self.machine(W.id()).swapped_out.is_empty();
+        check!(
+            !is_promised || holds(W.id()) || Site::BOTH.into_iter().all(is_in),
+            "P1: entry {index} of p{} is answered and said to be protected, but only one site has it",
+            partition.0
+        );
     }
 
     /// Checks that a committed entry is on three disks that span both sites, or else on two disks

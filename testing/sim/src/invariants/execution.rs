@@ -15,7 +15,7 @@ use super::protocol::{ReplicaRecord, invariant};
 use crate::coverage::Seen;
 use crate::disk::bytes_of;
 use crate::failure::{check, fail};
-use crate::nodes::name;
+use crate::nodes::{DATA, name};
 use crate::trace::say;
 use crate::world::World;
 
@@ -96,7 +96,7 @@ impl World<'_> {
         {
             let (group, index) = (group(partition), reference.last_index() + 1);
             let own_term = self.replicator(node).entry(group, index).map(|(term, _)| term);
-            let disks = self.setup.possible_nodes.iter().flat_map(|it| self.disks_of(it));
+            let disks = (self.setup.possible_nodes & DATA).iter().flat_map(|it| self.disks_of(it));
             let stored = disks.filter_map(|disk| disk.entry(group, index)).find(|entry| {
                 Some(entry.term) == own_term && !self.replicator(node).contradicts(group, entry)
             });

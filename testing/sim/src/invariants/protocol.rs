@@ -168,6 +168,20 @@ impl World<'_> {
             Assertion::Acknowledgement(index) => {
                 self.check_acknowledgement(from, partition, term, index)
             }
+            Assertion::Deposit(position) => {
+                self.invariants
+                    .protocol
+                    .recorded
+                    .insert((partition, term, position.index), position);
+                let holder = self.view(from).grant.holder();
+                invariant!(
+                    self,
+                    holder.is_some_and(|site| Nodes::of_site(site).has(from)),
+                    "p{}: {} sends the witness entries without the grant",
+                    partition.0,
+                    name(from)
+                );
+            }
             Assertion::Record(position) => {
                 self.check_witness_append(from, partition, term, position)
             }

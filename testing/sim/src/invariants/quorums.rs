@@ -12,7 +12,6 @@ use ledger::PartitionId;
 use replication::simulation::{Assertion, ReplicaProbe};
 use replication::{LogId, NodeId, Packet};
 
-use super::logs::voters;
 use crate::nodes::{Nodes, W};
 
 #[derive(Default)]
@@ -99,7 +98,7 @@ impl Quorums {
         partition: PartitionId,
         replica: &ReplicaProbe,
     ) -> bool {
-        let (voters, durable) = (voters(replica), replica.durable);
+        let (voters, durable) = (Nodes::from_iter(replica.own_voters.iter()), replica.durable);
         let all = self.acknowledgements.get(&(partition, replica.term)).into_iter().flatten();
         // Keep only each incarnation's first acknowledgement, which has the fewest conflicts.
         let mut firsts: Vec<Acknowledgement> = Vec::new();

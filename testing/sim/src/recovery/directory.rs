@@ -77,7 +77,7 @@ impl World<'_> {
         }
         let mut folder = self.inspect_directory(node);
         if let Step::ListRequests(doubt) = step {
-            let log = self.machine(node).disk.contents.load().log;
+            let log = self.machine(node).load().log;
             folder.requests = doubt.requests(name(node), &log, &self.stored_fallbacks(node));
         }
         if !folder.needs(name(node), step).map_err(|why| Failed::Step(node, why))? {
@@ -164,7 +164,7 @@ impl World<'_> {
 
     pub fn inspect_directory(&self, node: NodeId) -> Folder {
         let Machine { disk, topology, process, .. } = self.machine(node);
-        let (stored, metadata) = (disk.contents.load(), &disk.contents.metadata);
+        let (stored, metadata) = (self.machine(node).load(), &disk.contents.metadata);
         let checkpoints: Vec<_> = stored
             .checkpoints
             .iter()

@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use checker::Fault;
 use ledger::{Epoch, PartitionId};
 use node::Time;
 use recovery::{Folder, Folders, Plan, Risk};
@@ -337,11 +336,8 @@ impl World<'_> {
             },
         );
         // During one cut, the old ledger may serve in one site and then the new ledger in the
-        // other. Record that as two cuts, so that it does not count as breaking P5.
-        if self.network.sites_are_cut() {
-            let again = self.now + Time::from_nanos(1);
-            self.clients.cuts.extend([(self.now, Fault::LinkHealed), (again, Fault::LinkCut)]);
-        }
+        // other.
+        self.note_change_of_sides();
         true
     }
 

@@ -4,7 +4,7 @@ use ledger::PartitionId;
 use replication::Site;
 use service::{Call, Caller, Cursor, FeedQuery, Reply};
 
-use super::helpers::{P0, raft};
+use super::helpers::P0;
 use super::recoveries::recover_every_commit;
 use super::scripts;
 use crate::clock::ms;
@@ -19,22 +19,22 @@ scripts![
     site_dies_and_then_a_follower,
     site_dies_and_then_the_witness,
     site_dies_and_then_the_witness_and_then_a_leader,
-    holder_is_cut_from_the_witness_as_a_transfer_arrives,
-    holder_is_cut_from_the_witness_as_reads_arrive,
+    holder_is_cut_from_the_witness_as_a_transfer_arrives: FullWitness,
+    holder_is_cut_from_the_witness_as_reads_arrive: FullWitness,
     holder_reaches_the_other_site_and_not_the_witness,
-    holder_reaches_only_one_machine_of_the_other_site,
-    new_leader_hears_of_the_witness_only_through_the_other_site: BareAtFirst,
+    holder_reaches_only_one_machine_of_the_other_site: FullWitness,
+    lone_site_that_is_cut_from_the_witness_loses_its_leader,
     site_dies_and_then_the_leader_restarts,
     site_dies_and_then_a_leader_with_a_lagging_follower,
     voters_follow_a_machine_that_comes_and_goes,
     machine_flaps_in_the_only_site,
     link_is_cut_again_on_the_way_back,
-    holder_dies,
-    holder_dies_before_it_uses_the_grant,
-    holder_dies_and_the_other_site_insists,
+    holder_dies: FullWitness,
+    holder_dies_before_it_uses_the_grant: FullWitness,
+    holder_dies_and_the_other_site_insists: FullWitness,
     holder_dies_while_the_other_site_is_evicted,
     holder_dies_in_the_hold_down,
-    returning_site_catches_up_within_its_rate_limit,
+    returning_site_catches_up_within_its_rate_limit: Unwitnessed,
     holders_leader_dies_as_the_link_returns,
     power_fails_in_the_only_site,
     power_fails_in_the_only_site_and_at_the_witness,
@@ -117,7 +117,7 @@ fn site_dies_and_then_the_witness(world: &mut World) {
     lose_site_b(world);
     world.kill(W);
     world.expect_refusal_in_isolation_at(A);
-    world.expect_reason(A2, "contact with the witness or site b");
+    world.expect_reason(A2, "contact with the witness");
     if world.rng.percent(50) {
         world.swap_disk(W.id(), BadDisk::Empty);
     }
@@ -190,7 +190,7 @@ fn holder_is_cut_from_the_witness_as_reads_arrive(world: &mut World) {
     world.resume();
 }
 
-/// Site B is evicted, so only its contact lets site A serve, and not its votes.
+/// Site B is evicted, and its contact is no substitute for the witness.
 fn holder_reaches_the_other_site_and_not_the_witness(world: &mut World) {
     lose_site_b(world);
     world.evict(Site::B);
@@ -198,6 +198,8 @@ fn holder_reaches_the_other_site_and_not_the_witness(world: &mut World) {
     world.start(B1);
     world.expect_refusal_in_isolation_at(A);
     world.start(B - B1);
+    world.expect_refusal_in_isolation_at(A);
+    world.start(W);
     world.expect_service_at(A);
     world.expect_voters(A);
 }
@@ -211,10 +213,11 @@ fn holder_reaches_only_one_machine_of_the_other_site(world: &mut World) {
     let calls = [world.pay(A1), world.read(A2)];
     world.expect_refusal_in_isolation_at(A);
     check!(!calls.into_iter().any(|it| world.is_answered(it)), "site A has answered on b1's word");
-    world.expect_reason(A1, "every machine of site b");
+    world.expect_reason(A1, "contact with the witness");
 }
 
-pub fn new_leader_hears_of_the_witness_only_through_the_other_site(world: &mut World) {
+/// Site B takes over, and site A's gateways serve through it.
+fn lone_site_that_is_cut_from_the_witness_loses_its_leader(world: &mut World) {
     world.evict(Site::B);
     world.expect_voters(A);
     world.cut(A, W);
@@ -278,23 +281,21 @@ fn link_is_cut_again_on_the_way_back(world: &mut World) {
 /// Site A dies with acknowledged transfers that exist nowhere else, so site B must refuse to serve.
 fn holder_dies(world: &mut World) {
     cut_off_site_b(world);
-    world.hold(|packet| raft(packet, A, W));
     world.pay_until_settled(A1);
     world.kill(A);
-    // The witness then ignores the held packets, so it never hears of the transfer.
     world.wait(150..=160);
     world.repair_links();
     world.expect_refusal_at(B);
-    let committed = world.invariants.reference(P0).last_index();
-    world.require("the witness has not heard of it", world.p0_replica(W).durable.index < committed);
+    world.wait_about_a_second();
+    world.expect_refusal_at(B);
 }
 
-/// Site B must still refuse to serve, because no survivor can know that the grant was never used.
+/// The witness has acknowledged nothing that site B lacks, so that may take over even without any entries.
 fn holder_dies_before_it_uses_the_grant(world: &mut World) {
     world.cut(A, B);
     world.reach("the grant is on the witness's disk", |world| world.holder().is_some());
     world.kill(A);
-    world.expect_refusal_at(B);
+    world.expect_service_at(B);
 }
 
 /// Site B's logs get ahead of the witness's position. Site A then commits alone again and dies, and

@@ -13,7 +13,6 @@ use super::duplicates::{
 };
 use super::helpers::P0;
 use super::power_losses::power_fails_and_the_witness_loses_its_last_writes;
-use super::recoveries::{has_given_up_commits, recover};
 use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::{BadDisk, FOR_EVER};
@@ -42,7 +41,6 @@ macro_rules! known_issues {
 
 known_issues![
     power_fails_during_a_grant_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
-    lone_site_goes_back_beside_a_witness_that_has_missed_everything => "without the committed entry",
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
     node_that_is_behind_does_not_take_the_two_person_rule_for_off => "takes the rule for off",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
@@ -50,8 +48,6 @@ known_issues![
     leader_that_is_reverted_with_its_wall_clock_gives_no_early_time: ProductionRoles => "before its transfer was sent",
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
     reverted_machine_and_an_old_disk_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
-    site_that_slowness_has_left_alone_is_destroyed => "site A has taken settled transfers with it",
-    lone_site_that_is_cut_from_the_witness_loses_its_leader => "partitions settle transfers and",
     cut_leaves_a_learner_of_the_witnesss_side_on_the_other: ProductionRoles => "partitions settle transfers",
     witness_and_a_voter_die_at_once_beside_a_slow_learner: ProductionRoles => "partitions settle transfers",
     site_with_a_silent_learner_takes_over_after_a_long_absence_of_the_witness: ProductionRoles => "partitions settle transfers",
@@ -181,19 +177,6 @@ fn reverted_machine_and_an_old_disk_are_all_that_two_quorums_share(world: &mut W
     world.expect_refusal_at(A3);
 }
 
-/// Site B runs throughout, and is only too slow to be waited for.
-fn site_that_slowness_has_left_alone_is_destroyed(world: &mut World) {
-    world.impair(A, B, world.queue(ms(600), ms(100)));
-    world.expect_voters(A);
-    world.pay_until_settled(A1);
-    world.cut(A, B);
-    world.kill(A);
-    world.wait_about_a_second();
-    world.repair_links();
-    recover(world, A);
-    check!(!has_given_up_commits(world), "site A has taken settled transfers with it");
-}
-
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had
 /// been frozen and site A had died, in which case they must serve.
 fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
@@ -211,24 +194,6 @@ fn power_fails_during_a_grant_and_the_witness_loses_its_last_writes(world: &mut 
     world.evict(Site::B);
     world.expect_voters(A);
     power_fails_and_the_witness_loses_its_last_writes(world);
-}
-
-/// To site A and the witness, this is a power loss of the only site, after which it must serve.
-fn lone_site_goes_back_beside_a_witness_that_has_missed_everything(world: &mut World) {
-    super::degraded::lose_site_b(world);
-    world.stop_load();
-    world.wait(300..=320);
-    world.cut(DATA, W);
-    world.wait(100..=120);
-    world.back_up();
-    world.start(B);
-    world.pay_until_settled(A1);
-    world.cut(A, B);
-    (A & world.setup.nodes).iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
-    world.wait(200..=300);
-    world.reconnect(A, W);
-    world.start(A);
-    world.expect_refusal_at(A);
 }
 
 /// The same disks could be site B's from before it served alone.
@@ -249,11 +214,6 @@ fn wiped_node_copies_the_old_history_before_it_votes(world: &mut World) {
         !world.disk(A1).lacks_history(),
         "a1 has caught up without the old history"
     );
-}
-
-/// Two machines of a lone site are a wide quorum only with the witness.
-fn lone_site_that_is_cut_from_the_witness_loses_its_leader(world: &mut World) {
-    super::degraded::new_leader_hears_of_the_witness_only_through_the_other_site(world);
 }
 
 /// A copy of a1 could be committing with a3 and site B.

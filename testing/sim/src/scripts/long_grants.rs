@@ -15,17 +15,17 @@ use crate::nodes::*;
 use crate::world::World;
 
 scripts![
-    one_grant_covers_two_outages,
-    one_grant_covers_two_outages_of_six_machines: SixMachines,
-    witness_misses_a_failback_and_the_site_fails_again,
-    evicted_site_catches_up_and_then_fails,
-    evicted_site_of_six_catches_up_and_then_fails: SixMachines,
-    evicted_site_never_hears_that_it_has_caught_up,
-    only_half_of_an_evicted_site_hears_that_it_has_caught_up: SixMachines,
-    evicted_site_whose_halves_are_cut_apart_keeps_few_fallbacks: SixMachines,
-    site_that_stays_behind_in_one_partition_keeps_few_fallbacks,
-    renewals_add_no_fallbacks,
-    recovery_goes_back_past_the_fallback_of_a_change_of_leader,
+    one_grant_covers_two_outages: FullWitness,
+    one_grant_covers_two_outages_of_six_machines: SixMachines & FullWitness,
+    witness_misses_a_failback_and_the_site_fails_again: Unwitnessed,
+    evicted_site_catches_up_and_then_fails: FullWitness,
+    evicted_site_of_six_catches_up_and_then_fails: SixMachines & FullWitness,
+    evicted_site_never_hears_that_it_has_caught_up: FullWitness,
+    only_half_of_an_evicted_site_hears_that_it_has_caught_up: SixMachines & FullWitness,
+    evicted_site_whose_halves_are_cut_apart_keeps_few_fallbacks: SixMachines & FullWitness,
+    site_that_stays_behind_in_one_partition_keeps_few_fallbacks: FullWitness,
+    renewals_add_no_fallbacks: FullWitness,
+    recovery_goes_back_past_the_fallback_of_a_change_of_leader: FullWitness,
 ];
 
 /// The first of the outage, the one with the last recoverable epoch, and two whose news is on its way.

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use node::disk::Done;
 use replication::Site;
 use replication::simulation::PacketKind;
 use service::{Call, Caller, Mode, Reply, RetryReason};
@@ -10,6 +11,7 @@ use service::{Call, Caller, Mode, Reply, RetryReason};
 use super::helpers::{P0, append};
 use super::scripts;
 use crate::clock::ms;
+use crate::disk::Task;
 use crate::failure::{check, fail};
 use crate::nodes::*;
 use crate::world::World;
@@ -241,8 +243,13 @@ fn evicted_site_is_slow(world: &mut World) {
     world.expect_voters(B);
     world.expect_leaders_in(B);
     let call = world.pay(B1);
+    // The search for its ID is site B's own work, and now and then takes as long as one of site A's writes.
+    world.run(ms(1));
+    world.reach("b1 has looked the ID up", |world| {
+        !world.machine(B1.id()).disk.any(|task| matches!(task, Task::Report(Done::LookedUp(_))))
+    });
     check!(
-        world.run_until(ms(50), |world| world.is_answered(call)),
+        world.run_until(ms(40), |world| world.is_answered(call)),
         "a transfer waits for site a's disks"
     );
 }

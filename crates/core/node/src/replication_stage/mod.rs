@@ -162,7 +162,9 @@ impl ReplicationStage {
     /// Runs the groups, and sorts their effects.
     fn replicate(&mut self) {
         self.replicator.poll(self.now, &mut self.replication_effects);
-        if let Some(group) = self.replication_effects.iter().find_map(group_with_corrupt_entry) {
+        // The witness's entries are sealed, so it cannot check them.
+        let mut checked = self.replication_effects.iter().filter(|_| !self.replicator.is_witness());
+        if let Some(group) = checked.find_map(group_with_corrupt_entry) {
             self.replication_effects.clear();
             return self.effects.push(Effect::Halt(PartitionId(group.0), Divergence::CheckValue));
         }

@@ -103,8 +103,8 @@ impl ClusterView {
     }
 
     fn bundle(&mut self, to: NodeId, hop: Hop, message: GroupMessage, reminds: bool) {
-        let append = if let Message::Append(it) = &message.message { Some(it) } else { None };
-        let (is_append, bytes) = (append.is_some(), append.map_or(0, |it| it.payload_bytes()));
+        let is_append = matches!(message.message, Message::Append(_));
+        let bytes = message.message.appended_bytes();
         let blank = Packet { hop, ..self.packet(to, Body::Groups(Vec::new())) };
         let has_room = |it: &OpenPacket| it.payload_bytes < self.tuning.append_bytes_max as usize;
         let fits = |it: &OpenPacket| matches!(&self.effects[it.place], Effect::Send(_, open) if open.has_fencing_of(&blank));

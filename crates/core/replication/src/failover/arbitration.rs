@@ -1,5 +1,5 @@
-//! Arbitration: when the witness issues, renews and releases the grant. `crate::grant` says what a
-//! grant means, and why it is never revoked.
+//! Arbitration: when the witness issues, renews, hands over and releases the grant. `crate::grant`
+//! says what a grant means.
 //!
 //! See "The grant" in docs/design/replication.md.
 
@@ -27,7 +27,8 @@ pub fn use_in(cluster: &ClusterView, group: GroupId) -> Option<Use> {
     let votes_alone = |&site: &Site| {
         group_config.site(site).with(group_config.witness).covers(newest.voters.incoming)
     };
-    let alone = Site::BOTH.into_iter().find(votes_alone);
+    // Voters that have an heir prove nothing, because the heir may be about to take their place.
+    let alone = Site::BOTH.into_iter().find(votes_alone).filter(|_| !newest.voters.has_heir);
     alone.or(newest.opened).map(|site| Use { site, votes_alone: alone.is_some() })
 }
 
@@ -65,8 +66,13 @@ pub fn outdated_site(cluster: &ClusterView, grant_at_start: Grant) -> Option<Sit
     uses.find(|it| it.votes_alone).map(|it| it.site)
 }
 
-/// The grant that the replicas' statuses call for.
-pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
+/// Whether every group could commit under the present grant.
+pub fn do_all_groups_work(cluster: &ClusterView) -> bool {
+    cluster.topology().groups().all(|group| would_work(cluster, group, cluster.grant()))
+}
+
+/// The grant that the replicas' statuses call for. `heir` is the site to which a handover is due, if any.
+pub fn decide(cluster: &ClusterView, flapping: bool, heir: Option<Site>) -> Grant {
     let (grant, groups) = (cluster.grant(), || cluster.topology().groups());
     let statuses = |group| cluster.data_statuses(group).map(|(_, status)| status);
     let closed = |group| statuses(group).any(|status| status.closed == grant.number);
@@ -77,6 +83,7 @@ pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
         working: &|grant| groups().filter(|&group| would_work(cluster, group, grant)).count(),
         works_alone: &|grant| groups().all(|group| would_work_alone(cluster, group, grant)),
         to_evict: cluster.site_to_evict(),
+        heir,
         sites: cluster.sites_by_preference(),
         flapping,
         shared_stall: cluster.is_stall_shared(),
@@ -96,6 +103,7 @@ struct Evidence<'a> {
     /// Whether they all could without any replica of the site that the grant excludes.
     works_alone: &'a dyn Fn(Grant) -> bool,
     to_evict: Option<Site>,
+    heir: Option<Site>,
     /// Both sites, in order of preference.
     sites: [Site; 2],
     flapping: bool,
@@ -107,8 +115,8 @@ struct Evidence<'a> {
 /// commit and every group could under the new grant, or when the other site is evicted, by an
 /// operator or for being slow.
 ///
-/// Neither a failure nor an eviction takes the grant from its holder, which may have acknowledged
-/// transfers that the other site lacks. They wait until it is released.
+/// Only a handover takes the grant from its holder, which may have acknowledged transfers that the
+/// other site lacks. An eviction waits until it is released.
 fn next_grant(mut grant: Grant, evidence: &Evidence) -> Grant {
     let &Evidence { groups, closed, is_closing, working, works_alone, .. } = evidence;
     grant.released = grant.released || closed == groups;
@@ -133,7 +141,15 @@ fn next_grant(mut grant: Grant, evidence: &Evidence) -> Grant {
         Some(holder) => holder == next.site && working(*next) > working_now,
         None => working(*next) == groups && !evidence.shared_stall,
     };
-    evidence.sites.map(|site| next(site, flaps)).into_iter().find(helps).unwrap_or(grant)
+    // The heir has caught up, so this is the start of the other site's outage.
+    let handover = evidence.heir.map(|site| Grant { first: number, ..next(site, flaps) });
+    evidence
+        .sites
+        .map(|site| next(site, flaps))
+        .into_iter()
+        .find(helps)
+        .or(handover)
+        .unwrap_or(grant)
 }
 
 /// Whether some live replica could commit under `grant` without the site that it excludes.
@@ -214,6 +230,7 @@ mod tests {
         for (case, grant, closed, works, to_evict, expected) in cases {
             let working = |it: Grant| works[if it.number == 3 { 0 } else { 1 + it.site as usize }];
             let evidence = Evidence {
+                heir: None,
                 groups: 2,
                 closed,
                 is_closing: closed > 0,

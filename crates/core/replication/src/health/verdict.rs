@@ -155,7 +155,9 @@ pub fn is_too_slow(
     };
     let is_evidence = |it: &&Member| match it.is_excluded {
         true => it.report.commits >= suffices && (flaps || !could_vote),
-        // A handover takes several writes, and mends nothing if the leader's whole site is late.
+        // The holder's commits wait for the witness, so they say nothing about the other site.
+        false if !do_both_serve && it.site != site => false,
+        // A transfer of leadership takes several writes, and mends nothing if the leader's whole site is late.
         false => {
             it.report.commits >= suffices
                 && it.leads

@@ -45,6 +45,8 @@ pub enum Control {
     Elected { incarnation: u64 },
     /// The new value of `Voters::excused`.
     Excused([bool; 2]),
+    /// The new value of `Voters::has_heir`.
+    Heir(bool),
 }
 
 impl Control {
@@ -92,6 +94,7 @@ impl LogConfig {
             }
             Control::ConfChangeDone => self.possible_voters = self.voters.all(),
             Control::Excused(excused) => self.voters.excused = excused,
+            Control::Heir(has_heir) => self.voters.has_heir = has_heir,
             Control::Vacated { begun } => self.vacated = begun,
             Control::Topology(ref topology) => self.topology = topology.version(),
         }

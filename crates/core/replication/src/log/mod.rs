@@ -214,6 +214,12 @@ impl Log {
             .fold(self.config_at(committed).possible_voters, |possible, voters| possible | voters)
     }
 
+    /// Whether some replica may go by voters that have an heir, given that the log is committed through `committed`.
+    pub fn may_have_heir(&self, committed: u64) -> bool {
+        self.config_at(committed).voters.has_heir
+            || self.controls_after(committed).any(|(_, control)| control == Control::Heir(true))
+    }
+
     pub fn history(&self) -> &History {
         &self.history
     }

@@ -264,8 +264,8 @@ impl Replica {
         self.log_config = applied.log_config;
         let log = Log::after(applied);
         let state = self.group_state().fitted_to(&log);
-        self.raft =
-            consensus::start(self.me, &self.group_config, self.log_config.voters, log, state);
+        self.counted = self.own_voters();
+        self.raft = consensus::start(self.me, &self.group_config, self.counted, log, state);
         self.storage.restart_at(position);
         self.catch_up.milestones.clear();
         self.drain_raft(cluster);

@@ -80,6 +80,8 @@ impl Replica {
         if let Some(step) =
             self.next_step(cluster).filter(|_| !busy && self.raft.apply_to_current_term())
         {
+            let has_heir = self.log_config.voters.has_heir;
+            self.leader.iter_mut().for_each(|leader| leader.has_told_heir = has_heir);
             self.append(cluster, step.into_entry());
         }
     }
@@ -104,10 +106,17 @@ impl Replica {
         let returned = leader.hold_down.has_lasted(hold_down)
             && !cluster.is_evicted(self.site.other())
             && is_back(leader.peers.caught_up(), &self.group_config, self.site.other());
-        let shrunk = (voters & self.group_config.site(self.site.other())).is_empty();
+        // An heir that has been elected makes the voters its own, which it may do only with the grant.
+        if self.counted.incoming != voters && !self.is_covered(cluster) {
+            return None;
+        }
+        let shrunk = (self.counted.incoming & self.group_config.site(self.site.other())).is_empty();
         let alone = if shrunk { !returned } else { self.may_shrink(cluster, leader) };
 
-        if let Some(step) = self.end_excuses(cluster, leader) {
+        if let Some(step) = self
+            .change_heir(cluster, leader, alone || shrunk)
+            .or_else(|| self.end_excuses(cluster, leader))
+        {
             return Some(step);
         }
         let wanted = self.wanted_voters(cluster, leader, alone);
@@ -117,6 +126,9 @@ impl Replica {
         }
         if let Some(step) = self.excuse(cluster, leader) {
             return Some(step);
+        }
+        if self.log_config.voters.has_heir && !leader.has_told_heir {
+            return Some(Control::ConfChangeDone);
         }
         let is_over = returned && self.is_covered(cluster) || self.has_unused_grant(cluster);
         (is_over && !shrunk && cluster.tuning().keeps(Rule::Grant))

@@ -1,4 +1,5 @@
-//! Lets a candidate pull the entries of a longer log from a replica that cannot lead.
+//! Lets a candidate pull the entries of a longer log from a replica that cannot lead, or from the
+//! witness. An heir follows the log in the same way: see `heir`.
 //!
 //! Raft elects only a log that is as long as its voters' logs, and only a leader sends entries. If
 //! links are missing, the replica with the longest log may reach no quorum, while the one that does
@@ -19,6 +20,7 @@ use super::replicate::batch;
 use crate::cluster_view::ClusterView;
 use crate::disk::LogRead;
 use crate::effect::Effect;
+use crate::liveness::clock::Time;
 use crate::log::entry_id::EntryId;
 use crate::log_id::LogId;
 use crate::packet::{Append, Message};
@@ -32,6 +34,8 @@ pub struct Pull {
     matched: u64,
     /// The peers whose requests wait for a read of this disk.
     waiting: NodeSet,
+    /// When an heir last asked for entries, until it has got some.
+    asked_at: Option<Time>,
 }
 
 impl Replica {
@@ -42,6 +46,24 @@ impl Replica {
         }
     }
 
+    /// Asks for the next entries, if this replica follows the witness and is not waiting for an answer.
+    pub(super) fn follow_witness(&mut self, cluster: &mut ClusterView) {
+        let is_due = |&source: &NodeId| {
+            self.pull.asked_at.is_none_or(|at| cluster.now() >= at + cluster.answer_time(source))
+        };
+        if let Some(source) = self.source_for_heir(cluster).filter(is_due) {
+            self.pull.asked_at = Some(cluster.now());
+            self.pull_from(cluster, source);
+        }
+    }
+
+    /// Whether the witness has entries that would make this log later.
+    fn is_witness_ahead(&self, cluster: &ClusterView) -> bool {
+        let (last, kept) = (self.log().last(), cluster.witness_report(self.group).kept);
+        cluster.up(self.group).has(self.group_config.witness)
+            && kept.is_some_and(|kept| kept.end.position > last && kept.continues(last))
+    }
+
     /// A learner that refuses its vote may have had late entries from the last leader. If that vote is needed, the
     /// candidate asks for them at once, or it would lose a whole turn.
     pub(super) fn pull_after_refusal(&mut self, cluster: &mut ClusterView, from: NodeId) {
@@ -49,11 +71,9 @@ impl Replica {
         let others = (cluster.up(self.group) & cluster.peers.fresh())
             .without(from)
             .those(|it| !cluster.is_excluded(it));
-        if learners.has(from)
-            && !learners.has(self.me)
-            && self.election.is_leaderless()
-            && !self.is_quorum(cluster, others)
-        {
+        let may_have_more = learners.has(from) && !learners.has(self.me)
+            || from == self.group_config.witness && self.is_witness_ahead(cluster);
+        if may_have_more && self.election.is_leaderless() && !self.can_elect(cluster, others) {
             self.pull_from(cluster, from);
         }
     }
@@ -74,10 +94,13 @@ impl Replica {
             status.last.max(status.durable) <= last && (status.reaches_floor || is_witness)
         };
         let votes: NodeSet = peers().filter(would_vote).map(|(node, _)| node).collect();
-        let could_win = self.is_quorum(cluster, votes.with(self.me))
+        let could_win = self.can_elect(cluster, votes.with(self.me))
             && self.restart_recovery.allows_vote_for(last);
         if could_win {
             return None;
+        }
+        if self.is_witness_ahead(cluster) {
+            return Some(self.group_config.witness);
         }
         let (node, status) = peers()
             .filter(|(node, status)| self.group_config.data().has(*node) && status.has_cluster_data)
@@ -136,7 +159,8 @@ impl Replica {
     pub(super) fn take_pulled(&mut self, cluster: &mut ClusterView, last: LogId, append: Append) {
         let is_later = last > self.log().last();
         let is_wanted = is_later || self.committed_rival(cluster).is_some();
-        if self.leader.is_some() || !self.election.is_leaderless() || !is_wanted {
+        let is_heir = self.follows_witness(cluster);
+        if self.leader.is_some() || !(self.election.is_leaderless() || is_heir) || !is_wanted {
             return;
         }
         let (previous, committed) = (append.previous.position, append.committed);
@@ -160,8 +184,11 @@ impl Replica {
                 return;
             }
             // Votes for the old log must not elect the new one. And a leader assumes that its followers
-            // keep what they have acknowledged, so replacing an entry ends this replica's part in the term.
-            let replaces = index <= self.log().last().index;
+            // keep what they have acknowledged, so replacing an entry ends this replica's part in the term,
+            // unless that very leader's entries take the place of an earlier one's.
+            let own = self.log().last();
+            let is_from_leader = last.term == self.raft.term && own.term < last.term;
+            let replaces = index <= own.index && !is_from_leader;
             self.raft.become_follower(self.raft.term + u64::from(replaces), raft::INVALID_ID);
             self.leave_branch(&entries);
         }
@@ -170,11 +197,14 @@ impl Replica {
         self.drain_raft(cluster);
         let matched = previous.index + entries.len() as u64;
         let has_advanced = std::mem::replace(&mut self.pull.matched, matched) < matched;
-        if first_new.is_some() && self.log().last() == last {
+        if first_new.is_some() && self.log().last() == last && self.election.is_leaderless() {
             self.election.take_next_turn();
             self.has_news = true;
         }
-        if has_advanced {
+        if has_advanced && is_heir {
+            self.pull.asked_at = None;
+            self.follow_witness(cluster);
+        } else if has_advanced {
             self.pull_entries(cluster);
         }
     }

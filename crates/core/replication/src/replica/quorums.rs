@@ -3,7 +3,7 @@
 //! raft-rs knows only majorities of the voters. So a candidate keeps its votes from it until they are enough, and a
 //! leader takes back any advance of the commit index that is too early, before anything has seen it.
 //!
-//! Invariant: while the log has an excuse that has not taken effect, a quorum must be wide both with and without it.
+//! Invariant: while the log has an excuse or an heir that has not taken effect, a quorum must be one both with and without it.
 //! Some replicas may go by the one, and some by the other.
 
 use std::time::Duration;
@@ -23,17 +23,29 @@ use crate::topology::{NodeId, Site};
 const SHORT_ABSENCE: Duration = Duration::from_millis(650);
 
 impl Replica {
-    pub(super) fn is_wide_quorum(&self, cluster: &ClusterView, nodes: NodeSet) -> bool {
+    /// The present voters, with each set of excuses, and each heir, that some replica may go by.
+    fn possible_quorums(&self) -> impl Iterator<Item = Voters> {
         let voters = self.log_config.voters;
-        let pending = self.log().controls_after(self.committed_here()).filter_map(|it| match it {
-            (_, Control::Excused(excused)) => Some(Voters { excused, ..voters }),
-            _ => None,
-        });
-        pending.chain([voters]).all(|voters| cluster.is_wide_quorum(self.group, voters, nodes))
+        let pending =
+            self.log().controls_after(self.committed_here()).filter_map(move |it| match it {
+                (_, Control::Heir(has_heir)) => Some(Voters { has_heir, ..voters }),
+                (_, Control::Excused(excused)) => Some(Voters { excused, ..voters }),
+                _ => None,
+            });
+        pending.chain([voters])
+    }
+
+    pub(super) fn is_wide_quorum(&self, cluster: &ClusterView, nodes: NodeSet) -> bool {
+        self.possible_quorums().all(|voters| cluster.is_wide_quorum(self.group, voters, nodes))
     }
 
     pub(super) fn is_quorum(&self, cluster: &ClusterView, nodes: NodeSet) -> bool {
-        self.log_config.voters.is_quorum(nodes) && self.is_wide_quorum(cluster, nodes)
+        self.possible_quorums().all(|voters| cluster.is_quorum(self.group, voters, nodes))
+    }
+
+    pub(super) fn can_elect(&self, cluster: &ClusterView, nodes: NodeSet) -> bool {
+        self.is_quorum(cluster, nodes)
+            && cluster.may_elect(self.group, self.log_config.voters, nodes)
     }
 
     /// The index through which this leader counts the node's acknowledgement.
@@ -41,7 +53,25 @@ impl Replica {
         self.raft.prs().get(node.0.into()).map_or(0, |progress| progress.matched)
     }
 
-    /// Takes back as much of a leader's new commit index as no wide quorum has.
+    /// The most that may commit, as far as the witness is concerned.
+    ///
+    /// While a site has no votes, the other's three voters would be a quorum, and nothing outside them would know of
+    /// their commits. Their disks could go back unnoticed, their loss would take transfers with it, and they would
+    /// answer reads after they had been given up. So each commit waits for the witness. The exception is the entry
+    /// by which an operator replaces a witness that is gone for good.
+    fn witnessed_index(&self, cluster: &ClusterView) -> u64 {
+        if !cluster.needs_witness(self.group, self.log_config.voters) {
+            return u64::MAX;
+        }
+        let witness = self.group_config.witness;
+        let since = cluster.topology().machine(witness).map_or(0, |machine| machine.since);
+        let replacements = self.log().controls_after(self.committed_here()).filter(
+            |(_, control)| matches!(control, Control::Topology(next) if !next.has(witness, since)),
+        );
+        replacements.map(|(at, _)| at.index).fold(self.matched(witness), u64::max)
+    }
+
+    /// Takes back as much of a leader's new commit index as no wide quorum has, or as waits for the witness.
     pub(super) fn limit_commit(&mut self, cluster: &ClusterView) {
         let by_majority = self.raft.raft_log.committed;
         let before = self.leader.as_ref().map_or(by_majority, |leader| leader.committed);
@@ -49,11 +79,13 @@ impl Replica {
             return;
         }
         let nodes = self.group_config.all();
+        let witnessed = self.witnessed_index(cluster);
         let is_held = |&index: &u64| {
-            self.is_wide_quorum(cluster, nodes.those(|node| self.matched(node) >= index))
+            index <= witnessed
+                && self.is_quorum(cluster, nodes.those(|node| self.matched(node) >= index))
         };
         let earlier = || {
-            let indexes = nodes.iter().map(|node| self.matched(node));
+            let indexes = nodes.iter().map(|node| self.matched(node)).chain([witnessed]);
             indexes.filter(|index| (before + 1..by_majority).contains(index)).filter(is_held).max()
         };
         // Counting commits no entry of an earlier term, as in figure 8 of the Raft paper.
@@ -74,11 +106,13 @@ impl Replica {
             |it: &&eraftpb::Message| matches!(it.msg_type, MsgRequestPreVote | MsgRequestVote);
         let Some(request) = self.raft.msgs.iter().rfind(is_request).cloned() else { return };
         self.election.supporters = NodeSet::EMPTY;
-        let voters = self.log_config.voters.all();
+        let voters = self.counted.all();
         let is_asked = |node| {
             let site = self.group_config.site_of(node);
-            site.is_none_or(|site| !(self.group_config.site(site) & voters).is_empty())
-                && cluster.tuning().keeps(Rule::WideQuorums)
+            site.is_none_or(|site| {
+                !(self.group_config.site(site) & voters).is_empty()
+                    && cluster.tuning().keeps(Rule::WideQuorums)
+            })
         };
         for node in (self.group_config.all() - voters).without(self.me).those(is_asked).iter() {
             self.raft.msgs.push(eraftpb::Message { to: node.0.into(), ..request.clone() });
@@ -97,7 +131,7 @@ impl Replica {
         }
         let supporters = self.election.supporters.with(NodeId(vote.from as u8));
         self.election.supporters = supporters;
-        if self.is_wide_quorum(cluster, supporters.with(self.me)) {
+        if self.can_elect(cluster, supporters.with(self.me)) {
             for node in supporters.iter() {
                 self.step(cluster, eraftpb::Message { from: node.0.into(), ..vote.clone() });
             }

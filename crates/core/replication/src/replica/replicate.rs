@@ -386,7 +386,7 @@ impl Replica {
 
     pub(super) fn note_appended(&mut self, from: NodeId, index: u64, committed: u64) {
         let Some(leader) = &mut self.leader else { return };
-        let Some(follower) = leader.follower(from) else { return leader.gate.acknowledge(index) };
+        let Some(follower) = leader.follower(from) else { return };
         follower.matched = follower.matched.max(index);
         follower.commit_known = follower.commit_known.max(committed);
         while let Some((_, bytes)) = follower.in_flight.pop_front_if(|(last, _)| *last <= index) {
@@ -432,6 +432,8 @@ impl Replica {
             );
             self.catch_up.unreadable = Some(read.from);
         }
+        self.dirty |=
+            self.leader.as_mut().is_some_and(|it| it.witness_stream.log_read(read, entries));
         for follower in self.leader.iter_mut().flat_map(|leader| &mut leader.followers) {
             if follower.next == read.from && follower.read.is_empty() {
                 follower.read.extend(entries.iter().cloned());

@@ -1,7 +1,7 @@
 //! Proof that a site which serves alone is still in contact with the witness or the other site.
 //!
-//! Three local voters commit without the witness. But during a cut, only the side that has the
-//! witness may accept transfers. And an operator may have given this site up and recovered the ledger
+//! Every commit of such a site waits for the witness, but a stored outcome or a page of a feed needs no
+//! commit. During a cut, only the side that has the witness may answer. And an operator may have given this site up and recovered the ledger
 //! elsewhere, after which all that it reads is stale. So a node of that site answers a call only after
 //! a round trip that began after the call arrived, to the witness or to every machine of the other site.
 //! One machine is enough once that site votes again.

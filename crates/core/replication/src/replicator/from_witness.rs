@@ -4,8 +4,8 @@
 //! witness could have sent. It can still vote falsely, grant falsely and hold up service, because
 //! nobody can check a voter's memory. The caller checks the topology that it passes on.
 //!
-//! Invariant: nothing from the witness puts an entry into a log, moves a commit index except as one
-//! acknowledgement, or does harm that outlasts the witness's replacement.
+//! Invariant: the witness can put no entry into a log that a leader has not sealed. It moves no commit index except by
+//! one acknowledgement or by what a leader has sealed, and does no harm that outlasts its replacement.
 //!
 //! See "A false witness" in docs/security.md.
 
@@ -18,8 +18,9 @@ use crate::claim::Claims;
 use crate::disk::UNKNOWN_END;
 use crate::health::report::Report;
 use crate::log::entry_id::EntryId;
-use crate::packet::{Body, GroupMessage, Hop, Message, Packet};
+use crate::packet::{Append, Body, GroupMessage, Hop, Message, Packet, WireEntry};
 use crate::replica_status::ReplicaStatus;
+use crate::sealed_entry::SealedEntry;
 use crate::topology::GroupId;
 
 /// How far the witness's terms, grant numbers and claims may be ahead of the data nodes'. They are
@@ -64,6 +65,7 @@ impl Replicator {
                         lost_end,
                         heard_commit,
                         closing,
+                        witness,
                         ..
                     } = *status.as_deref()?;
                     let believed = ReplicaStatus {
@@ -76,6 +78,7 @@ impl Replicator {
                         lost_end: lost_end.map(|_| UNKNOWN_END),
                         heard_commit,
                         closing,
+                        witness,
                         ..ReplicaStatus::default()
                     };
                     is_plausible(group, term).then(|| believed.into())
@@ -99,9 +102,16 @@ impl Replicator {
                         // raft-rs would commit whatever the vote says is committed.
                         Message::Vote { committed, .. } => *committed = EntryId::default(),
                         Message::AppendAck { .. } | Message::AppendReject { .. } => {}
+                        Message::PulledSealed { last, entries } => {
+                            let Some(append) = self.open_entries(*group, entries) else {
+                                return false;
+                            };
+                            *message = Message::Pulled { last: *last, append };
+                        }
                         // The witness only ever answers. An append could put any command into the log.
                         Message::Append(_)
                         | Message::WitnessAppend { .. }
+                        | Message::WitnessEntries { .. }
                         | Message::Commit(_)
                         | Message::RequestVote { .. }
                         | Message::Pull { .. }
@@ -114,5 +124,19 @@ impl Replicator {
             }
         }
         Some(packet)
+    }
+
+    /// The append that a leader has sealed in these entries, if they are genuine and follow each other.
+    fn open_entries(&self, group: GroupId, sealed: &[SealedEntry]) -> Option<Append> {
+        let opened = sealed.iter().map(|entry| entry.open(&self.cluster.sealer, group));
+        let opened: Vec<_> = opened.collect::<Option<_>>()?;
+        let are_linked =
+            sealed.iter().zip(opened.get(1..)?).all(|(before, next)| before.id == next.previous);
+        are_linked.then_some(Append {
+            previous: opened.first()?.previous,
+            oldest: false,
+            committed: opened.iter().map(|opened| opened.committed).max()?,
+            entries: opened.iter().map(|opened| WireEntry::of(&opened.entry)).collect(),
+        })
     }
 }

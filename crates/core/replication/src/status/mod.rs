@@ -3,5 +3,6 @@
 
 pub mod events;
 pub mod overview;
+pub mod protection;
 pub mod routes;
 pub mod slowness;

@@ -92,32 +92,41 @@ pub struct Voters {
     pub outgoing: NodeSet,
     /// For each site, whether its learner is left out of the wide quorums: see `wide_quorum`.
     pub excused: [bool; 2],
+    /// Whether a site that has no votes may take over: see `heir`.
+    pub has_heir: bool,
 }
 
 /// No node has the ID 0, so that bit of each set holds one site's excuse. A ledger that has never excused a learner
-/// thus has the bytes that it had before rules 6.
+/// thus has the bytes that it had before rules 6. The heir is one more bit, in a varint whose bytes do not depend on its width.
 #[derive(Deserialize, Serialize)]
 struct StoredVoters {
-    incoming: u64,
+    incoming: u128,
     outgoing: u64,
 }
 
 impl From<Voters> for StoredVoters {
-    fn from(Voters { incoming, outgoing, excused: [a, b] }: Voters) -> Self {
-        Self { incoming: incoming.0 | u64::from(a), outgoing: outgoing.0 | u64::from(b) }
+    fn from(Voters { incoming, outgoing, excused: [a, b], has_heir }: Voters) -> Self {
+        let incoming = u128::from(incoming.0 | u64::from(a)) | u128::from(has_heir) << u64::BITS;
+        Self { incoming, outgoing: outgoing.0 | u64::from(b) }
     }
 }
 
 impl From<StoredVoters> for Voters {
     fn from(StoredVoters { incoming, outgoing }: StoredVoters) -> Self {
+        let (incoming, has_heir) = (incoming as u64, incoming >> u64::BITS != 0);
         let excused = [incoming, outgoing].map(|bits| bits & 1 == 1);
-        Self { incoming: NodeSet(incoming & !1), outgoing: NodeSet(outgoing & !1), excused }
+        Self {
+            incoming: NodeSet(incoming & !1),
+            outgoing: NodeSet(outgoing & !1),
+            excused,
+            has_heir,
+        }
     }
 }
 
 impl Voters {
     pub fn simple(nodes: NodeSet) -> Self {
-        Self { incoming: nodes, outgoing: nodes, excused: [false; 2] }
+        Self { incoming: nodes, outgoing: nodes, ..Self::default() }
     }
 
     pub fn excuses(self, site: Site) -> bool {

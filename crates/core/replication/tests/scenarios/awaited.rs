@@ -53,7 +53,7 @@ fn a_leader_that_waits_for_a_dead_witness_lets_it_be_replaced() {
     world.proposing = true;
     world.run(SECOND);
     let awaited = world.node(2).overview().waiting_for;
-    assert!(awaited[0].contains("to store the change of leader"), "{awaited:?}");
+    assert!(awaited[0].contains("contact with the witness"), "{awaited:?}");
     replace_the_witness_of_site_a(&mut world);
 }
 
@@ -65,7 +65,7 @@ fn replace_the_witness_of_site_a(world: &mut World) {
     world.node(leader).change_machines(&change).unwrap();
     world.run(100 * MS);
     assert!(change.is_made(world.node(leader).topology()), "the witness is not replaced");
-    assert!(!world.serves(), "a request was logged before the witness knew of the leader");
+    assert!(!world.serves(), "a request has committed before the new witness has started");
 
     world.start_replacement(WITNESS[0], leader);
     world.run(SECOND);
@@ -88,7 +88,7 @@ mod known_issues {
         let overview = world.node(2).overview();
         let awaited = overview.waiting_for;
         assert!(overview.groups[0].leader.is_some_and(|it| it.0 != 1), "site A has no leader");
-        assert!(awaited[0].contains("to store the change of leader"), "{awaited:?}");
+        assert!(awaited[0].contains("contact with the witness"), "{awaited:?}");
         replace_the_witness_of_site_a(&mut world);
     }
 }

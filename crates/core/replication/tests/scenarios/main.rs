@@ -272,9 +272,13 @@ fn each_flap_lengthens_the_hold_down_until_a_calm_forgives_it() {
     assert_eq!([SECOND, SECOND, SECOND, 4 * SECOND].map(&mut flap_after), [1, 2, 4, 1]);
 }
 
+fn without_room_at_the_witness() -> World {
+    World::founded(Tuning { witness_bytes_max: 0, ..Tuning::default() })
+}
+
 #[test]
-fn the_other_site_waits_when_the_holder_dies() {
-    let mut world = world();
+fn the_other_site_waits_when_the_holder_dies_and_the_witness_has_no_entries() {
+    let mut world = without_room_at_the_witness();
     world.cut(SITE_A, SITE_B);
     world.run(SECOND);
     world.kill(SITE_A);
@@ -288,7 +292,7 @@ fn the_other_site_waits_when_the_holder_dies() {
 
 #[test]
 fn a_holder_that_has_lost_its_logs_is_named() {
-    let mut world = world();
+    let mut world = without_room_at_the_witness();
     let old_disks: Vec<_> = SITE_A.iter().map(|&node| world.machine(node).disk.clone()).collect();
     world.cut(SITE_A, SITE_B);
     world.run(SECOND);
