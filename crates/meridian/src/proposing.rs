@@ -25,7 +25,8 @@ pub fn propose(args: &ClientArgs, calls: impl IntoIterator<Item = Result<Call>>)
         let next = "run the same command without --propose, and with the same ID if it has one";
         let text = match proposal.approved_by {
             None => format!(
-                "{text}Have another operator run `meridian approvals approve {number}`.\nThen {next}."
+                "{text}Have another operator run `meridian approvals approve {number} --ledger {}`.\nThen {next}.",
+                cluster.id
             ),
             Some(_) => format!("{text}Now {next}."),
         };

@@ -94,8 +94,8 @@ impl TestDir {
         let report = self.succeed_and_leave_paused(words);
         let has_lost = report["recovered"] == true && report["may_lose_transfers"] == true;
         if has_lost || words.starts_with("lab restore ") {
-            let operator = words.split_once("--as ").and_then(|(_, rest)| rest.split(' ').next());
-            self.confirm_blocks_as(operator);
+            let option = |name| words.split_whitespace().skip_while(|&word| word != name).nth(1);
+            self.confirm_blocks_in(option("--cluster").unwrap_or("lab.json"), option("--as"));
         }
         report
     }
@@ -110,14 +110,15 @@ impl TestDir {
     /// Ends the pause after a loss, for every member.
     #[track_caller]
     pub fn confirm_blocks(&self) {
-        self.confirm_blocks_as(None);
+        self.confirm_blocks_in("lab.json", None);
     }
 
     #[track_caller]
-    fn confirm_blocks_as(&self, operator: Option<&str>) {
-        let (ledger, signer) = (self.cluster().id, operator.map(|name| format!("--as {name}")));
+    fn confirm_blocks_in(&self, file: &str, operator: Option<&str>) {
+        let ledger = Cluster::load(&self.path().join(file)).unwrap().id;
+        let signer = operator.map(|name| format!("--as {name}"));
         self.succeed_and_leave_paused(&format!(
-            "members confirm-blocks --all --ledger {ledger} --cluster lab.json --timeout 60 {}",
+            "members confirm-blocks --all --ledger {ledger} --cluster {file} --timeout 60 {}",
             signer.unwrap_or_default()
         ));
     }

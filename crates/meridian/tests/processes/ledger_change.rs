@@ -144,7 +144,9 @@ fn a_lost_unblock_does_not_decline_a_resent_payment() {
         banks.send(&payment);
     });
     the_manual_says("Lift it again at once, with the `block_revision` that you have just read");
-    the_manual_says("first ask the operator whether your payees have taken step 2");
+    the_manual_says(
+        "If the operator has confirmed for the payees instead, first ask whether they have",
+    );
     banks.unblock();
     banks.send(&payment);
     banks.expect_paid_once();

@@ -611,7 +611,8 @@ fn the_advice_after_an_unanswered_repeat_does_not_vouch_for_the_restored_ledger(
     dir.succeed("backup take --to backups --cluster lab.json");
     dir.succeed(block);
     dir.succeed(&format!("{unblock} --timeout 60 --id {id}"));
-    dir.succeed("lab restore --from backups --dir .");
+    // A confirmation would tell this host of the loss, and it would then refuse without asking a node.
+    dir.succeed_and_leave_paused("lab restore --from backups --dir .");
     dir.succeed(block);
 
     dir.succeed("lab kill all --dir .");
@@ -651,7 +652,9 @@ fn after_a_loss_an_approved_limit_is_set_with_the_options_that_its_proposal_advi
     let advice = propose("").expect("the proposal advises no options");
     let list = dir.succeed(&format!("approvals list {common}"));
     let number = list["proposals"][0]["proposal"].as_str().unwrap();
-    dir.succeed(&format!("approvals approve {number} --as bob {common}"));
+    let approve = format!("approvals approve {number} --as bob {common}");
+    dir.refuse(&approve, "undo a newer");
+    dir.succeed(&format!("{approve} --ledger {}", dir.cluster().id));
     dir.succeed(&format!("{set} {advice}"));
     let old_id = "--id 0c0ffee0-0000-4000-8000-000000000002";
     assert_eq!(
