@@ -128,6 +128,7 @@ These ten decisions explain the system, and are best read in this order.
 - [360 A record starts only where the ledger says so](decisions/360-a-record-starts-only-where-the-ledger-says.md)
 - [361 Damaged logs are pieced together by their running hashes](decisions/361-damaged-logs-are-pieced-together-by-hash.md)
 - [362 `verify` samples the IDs that do not fit in memory](decisions/362-verify-samples-the-ids-that-do-not-fit.md)
+- [1040 The witness keeps a lone site's entries in its ordinary log, sealed](decisions/1040-the-witness-keeps-entries-in-its-log.md)
 - [1120 Only a store's own word makes an object missing or rotten](decisions/1120-only-a-stores-own-word-counts.md)
 
 ### Threads and latency
@@ -265,6 +266,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1140 A standby follows the stable archive, and checks it](decisions/1140-a-standby-follows-the-stable-archive.md)
 - [1141 A promotion prepares every machine, and then converts them](decisions/1141-a-promotion-prepares-and-then-converts.md)
 - [1142 A planned move closes the ledger in its policy, and then takes a last cut](decisions/1142-a-planned-move-closes-the-ledger-first.md)
+- [1041 A recovery adds the witness's entries to the survivors' logs before it plans](decisions/1041-a-recovery-reads-the-witnesss-entries.md)
 
 ### Testing
 
@@ -799,7 +801,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-891](bugs/operations-891-a-repeated-recovery-starts-without-the-old-history.md) | A repeated recovery started survivors that lacked the old history | Fixed |
 | [operations-947](bugs/operations-947-no-alert-for-a-split-site.md) | No alert fired for a site whose only way to the witness was a node cut off from it | Fixed |
 | [operations-948](bugs/operations-948-the-upgrade-left-out-the-backup-host.md) | The steps of an upgrade left out the hosts that take backups | Fixed |
-| [operations-952](bugs/operations-952-the-status-hides-the-witnesss-full-disk.md) | The status does not show that the witness's disk is full | Open |
+| [operations-952](bugs/operations-952-the-status-hides-the-witnesss-full-disk.md) | The status does not show that the witness's disk is full | Fixed |
 | [operations-955](bugs/operations-955-a-lab-looked-for-its-stores-elsewhere.md) | `lab restore` announced a loss of unknown age beside sound object stores | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |

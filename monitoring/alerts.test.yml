@@ -27,7 +27,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, holder: a}
             exp_annotations:
-              summary: Site a serves alone, so new transfers are saved in one site only.
+              summary: Site a serves alone, and depends on the witness.
               runbook: docs/runbook.md#meridianonesitealone
       - {eval_time: 5m, alertname: MeridianUnavailable, exp_alerts: []}
       - eval_time: 7m
@@ -45,6 +45,28 @@ tests:
             exp_annotations:
               summary: a1 does not answer.
               runbook: docs/runbook.md#meridiannodedown
+
+  - name: a lone site without protection pages, unless that passes or only a node that is cut off says so
+    interval: 10s
+    input_series:
+      - series: 'meridian_unprotected{node="a1", site="a"}'
+        values: 0x5 1 0x10 1x20
+      - series: 'meridian_mode{node="a1", site="a", mode="unavailable"}'
+        values: 0x40
+      - series: 'meridian_unprotected{node="b1", site="b"}'
+        values: 1x40
+      - series: 'meridian_mode{node="b1", site="b", mode="unavailable"}'
+        values: 1x40
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MeridianUnprotected, exp_alerts: []}
+      - {eval_time: 2m, alertname: MeridianUnprotected, exp_alerts: []}
+      - eval_time: 5m
+        alertname: MeridianUnprotected
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A site serves alone, and its loss would lose transfers, because the witness is full or lacks them.
+              runbook: docs/runbook.md#meridianunprotected
 
   - name: silence is an outage
     interval: 1m

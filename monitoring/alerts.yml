@@ -28,8 +28,19 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Site {{ $labels.holder }} serves alone, so new transfers are saved in one site only.
+          summary: Site {{ $labels.holder }} serves alone, and depends on the witness.
           runbook: docs/runbook.md#meridianonesitealone
+
+      # A witness that has lost its disk is sent the entries again, which takes a few seconds.
+      - alert: MeridianUnprotected
+        expr: >-
+          (max(meridian_unprotected unless on (node) meridian_mode{mode="unavailable"} == 1)
+            or max(meridian_unprotected)) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: A site serves alone, and its loss would lose transfers, because the witness is full or lacks them.
+          runbook: docs/runbook.md#meridianunprotected
 
       # A node that is cut off from its own site cannot take over for it.
       - alert: MeridianWitnessUnreachable

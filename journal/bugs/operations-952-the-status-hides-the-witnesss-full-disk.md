@@ -1,6 +1,6 @@
 # operations-952: The status does not show that the witness's disk is full
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** A model acting as a tester, on a lab.
 
@@ -12,6 +12,7 @@
 Four failovers and a restart of the witness all succeeded there. Its log is allocated in advance, and `node-state` grew only within its block. The lab counts bytes instead of blocks, so it refused that write.
 A real disk could refuse it too, if the file needs another block or the file system copies on write. That was not run.
 
-**What was done.** The status's line now says that it is about the sites' disks. A fix needs a new report from the witness, which the data nodes now ignore in all but replication and clocks.
+**Fix.** The witness reports its space to the data nodes, which only show it, so that a false witness cannot stop transfers. The status, the console and `MeridianDiskSpaceLow` now have it.
+The witness makes `node-state` long enough at its start, and reuses segments on a full disk, so it no longer exits ([decision 1040](../decisions/1040-the-witness-keeps-entries-in-its-log.md)).
 
-**Test.** `known_issues::the_status_shows_that_the_witnesss_disk_is_full`, which is expected to fail.
+**Test.** `the_status_shows_that_the_witnesss_disk_is_full`, and `a_witness_whose_disk_is_full_stores_positions_and_the_status_says_what_that_risks`.

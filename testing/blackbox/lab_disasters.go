@@ -37,6 +37,7 @@ func (l *Lab) disasters() []Fault {
 		l.loseTheHolder,
 		l.loseAllButTwoOfTheHolder,
 		l.loseASiteAndTheWitness,
+		l.loseAProtectedHolder,
 	}
 	for place, strike := range disasters {
 		disasters[place] = func(node string) {
@@ -106,10 +107,28 @@ func (l *Lab) losePowerAnd(lost ...string) {
 	}
 }
 
+// fillTheWitness leaves it no room for entries, so that a site that serves alone can lose them.
+func (l *Lab) fillTheWitness() {
+	l.do("fill-disk", "witness", "--leave-mb", "1")
+	time.Sleep(time.Second)
+}
+
+// loseAProtectedHolder needs a recovery because the other site was cut off from the witness, which has every transfer.
+func (l *Lab) loseAProtectedHolder(node string) {
+	l.serveAlone(siteOf(node))
+	l.endLedger("kill", "all")
+	l.do("heal")
+	recovery := l.recoverWithout(l.site(siteOf(node)))
+	l.require(recovery.Loss == "nothing", saysWhatTheTableSays, recovery)
+	l.carryOn(recovery)
+}
+
 func (l *Lab) loseTheHolder(node string) {
+	l.fillTheWitness()
 	wasNormal := l.serveAlone(siteOf(node))
 	l.endLedger("kill", siteOf(node))
 	l.do("heal")
+	l.do("repair", "witness")
 	recovery := l.recoverWithout(l.site(siteOf(node)))
 	recovery.WasNormalUntilCut = wasNormal
 	l.carryOn(recovery)

@@ -111,6 +111,15 @@ func table(d *Scene) {
 		func(l string) {
 			cut("any", "the witness restarts while the link is cut", func() { d.do("kill witness"); d.do("cut a:b"); sleep(500); d.do("start witness") })
 		},
+		func(l string) {
+			d.do("cut a:b")
+			then()
+			holder := d.status().Grant
+			cut(otherSite(holder), "the link is cut, and then the site that serves alone dies", func() {
+				d.do("cut " + holder + ":witness")
+				d.do("kill " + holder)
+			})
+		},
 		func(l string) { // Neither site may settle while one has the grant, and only the other reaches the witness.
 			cut(siteOf(l), "the site that serves alone reaches the witness again", func() {
 				d.do("cut " + otherSite(l) + ":witness")

@@ -58,6 +58,7 @@ pub async fn discover(
         promoted_from: None,
         topology_version: 0,
         filter_memory_mib: None,
+        witness_space_mib: None,
         nodes: Vec::new(),
         members: BTreeMap::new(),
     };

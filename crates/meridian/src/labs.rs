@@ -41,6 +41,10 @@ pub struct Shape {
     /// Add a standby in a far region, over a round trip of 40 ms
     #[arg(long)]
     standby: bool,
+    /// How much a new lab's witness stores for a site that serves alone. With 0 it stores only
+    /// positions [default: 16384]
+    #[arg(long, value_name = "MIB")]
+    witness_space_mib: Option<u32>,
 }
 
 pub fn delay(text: &str) -> Result<Duration, String> {
@@ -61,6 +65,7 @@ impl Shape {
             site_ms: site_delay,
             keep_local,
             standby,
+            witness_space_mib,
         } = *self;
         Plan {
             roster,
@@ -70,6 +75,7 @@ impl Shape {
             site_delay,
             keep_local,
             standby,
+            witness_space_mib,
             members: Population::members().collect(),
             ..Plan::default()
         }

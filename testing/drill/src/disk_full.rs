@@ -20,9 +20,12 @@ const HOLD_MAX: Duration = Duration::from_secs(20);
 const READ_MAX: Duration = Duration::from_millis(200);
 
 pub(crate) fn run(run: &mut Run) -> Result<()> {
-    await_status(run, "the nodes' space", |it| it.nodes.iter().any(|it| it.disk_space.is_some()))?;
-    let reserves =
-        run.status()?.nodes.into_iter().filter_map(|it| Some(it.disk_space?.reserve_bytes));
+    let reserves = |status: &service::Status| -> Vec<_> {
+        let data_nodes = status.nodes.iter().filter(|node| node.site != "witness");
+        data_nodes.filter_map(|node| Some(node.disk_space?.reserve_bytes)).collect()
+    };
+    await_status(run, "the nodes' space", |status| !reserves(status).is_empty())?;
+    let reserves = reserves(&run.status()?).into_iter();
     let share = StdRng::seed_from_u64(run.testbed.settings.seed).random_range(0.5..0.95);
     let free = (reserves.min().context("no node reports its space")? as f64 * share) as u64;
     let began = run.now();

@@ -34,6 +34,19 @@ impl Run {
         self.lab()?.kill(target)
     }
 
+    /// The machines fall silent, so that no refused connection tells of their death, and their disks are gone.
+    /// The figures run from here, and a cut between the sites is over, since only one is left.
+    pub fn destroy(&mut self, target: Target) -> Result<()> {
+        let lab = self.lab()?;
+        self.testbed.expect_gone(target);
+        self.marks_before_fault = self.marks.len();
+        self.mark(format!("destroyed {target}"));
+        lab.cut(Link(target, Target::All))?;
+        lab.kill(target)?;
+        self.note_sites_healed();
+        lab.wipe(target)
+    }
+
     pub fn pause(&mut self, target: Target) -> Result<()> {
         self.mark(format!("paused {target}"));
         self.lab()?.pause(target)

@@ -165,6 +165,7 @@ pub(crate) struct Observations {
     pub grants: u64,
     pub removals: u64,
     pub marks: Vec<Mark>,
+    pub marks_before_fault: usize,
     pub surge: Option<SurgeFigures>,
     pub missed: Vec<String>,
     pub failures: Vec<String>,
@@ -253,7 +254,7 @@ impl Figures {
             grants: seen.grants,
             removals: seen.removals,
             plot: Plot::new(&timeline, span, &marks),
-            fault: FaultFigures::new(&timeline, span, marks),
+            fault: FaultFigures::new(&timeline, span, marks, seen.marks_before_fault),
             confirmed: seen.confirmed,
             cutoffs: seen.cutoffs,
             flood: None,
@@ -285,8 +286,8 @@ impl Figures {
 }
 
 impl FaultFigures {
-    fn new(timeline: &Timeline, end: Duration, marks: Vec<Mark>) -> Option<Self> {
-        let after_fault = marks.first()?.at..end;
+    fn new(timeline: &Timeline, end: Duration, marks: Vec<Mark>, fault: usize) -> Option<Self> {
+        let after_fault = marks.get(fault)?.at..end;
         let outage = timeline.longest_outage(after_fault.clone());
         Some(Self {
             outage_ms: outage.end.saturating_sub(outage.start).as_millis() as u64,

@@ -26,6 +26,7 @@ mod region_loss;
 mod removals;
 mod restore;
 mod rolling;
+mod rolling_disaster;
 mod run;
 mod stalls;
 mod store_down;

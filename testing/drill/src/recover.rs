@@ -44,11 +44,20 @@ const TIMEOUT: Duration = Duration::from_secs(180);
 pub enum Disaster {
     /// Every machine loses power, and site A does not come back. No transfer may be lost
     PowerLoss,
-    /// The sites are cut apart, and site A serves alone and is then lost. Its last transfers are
-    /// lost with it
+    /// The witness's disk is full, the sites are cut apart, and site A serves alone and is then lost.
+    /// Its last transfers are lost with it
     LostHolder,
-    /// Site B is evicted and keeps up, and site A is then lost
+    /// The witness's disk is full, site B is evicted and keeps up, and site A is then lost
     Evicted,
+    /// Site B is down, and site A serves alone and is then lost. The witness has its transfers, so
+    /// none may be lost
+    LoneSite,
+}
+
+impl Disaster {
+    fn may_lose_transfers(self) -> bool {
+        matches!(self, Self::LostHolder | Self::Evicted)
+    }
 }
 
 /// The first three fields summarise `recoveries`, with the longest time and the total counts.
@@ -93,7 +102,8 @@ pub(crate) fn run(mut testbed: Testbed, only: Option<Disaster>) -> Result<Figure
     );
     settings.feeds = false;
     testbed.load.expect_recoveries();
-    let disasters = only.map_or(vec![Disaster::PowerLoss, Disaster::LostHolder], |it| vec![it]);
+    let usual = vec![Disaster::PowerLoss, Disaster::LostHolder, Disaster::LoneSite];
+    let disasters = only.map_or(usual, |disaster| vec![disaster]);
     let (workload, mut recoveries) = (testbed.workload(), Vec::new());
     let mut run = Run::start(testbed, workload)?;
     if let Err(error) = script(&mut run, &disasters, &mut recoveries) {
@@ -125,7 +135,7 @@ fn script(run: &mut Run, disasters: &[Disaster], recoveries: &mut Vec<Recovery>)
         recoveries.push(recover(run, disaster, lost)?);
         let recovery = recoveries.last_mut().expect("it has just been added");
         match disaster {
-            Disaster::PowerLoss => {
+            Disaster::PowerLoss | Disaster::LoneSite => {
                 ensure!(recovery.sent_again == 0, "the command said: {}", recovery.verdict)
             }
             Disaster::LostHolder => {
@@ -161,10 +171,15 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> 
     if disaster == Disaster::PowerLoss {
         lose_power_and(run, lost)?;
     } else {
-        if disaster == Disaster::Evicted {
-            run_command(run, &["evict", "b"])?;
-        } else {
-            run.cut(Link::BETWEEN_SITES)?;
+        if disaster.may_lose_transfers() {
+            run.mark("filled the witness's disk");
+            lab.fill_disk(Target::WITNESS, 1 << 20)?;
+            run.wait(DETECTION_TIME / 2);
+        }
+        match disaster {
+            Disaster::Evicted => run_command(run, &["evict", "b"]).map(drop)?,
+            Disaster::LoneSite => run.kill(Target::SiteB)?,
+            _ => run.cut(Link::BETWEEN_SITES)?,
         }
         let serves_alone =
             |it: &Status| it.mode == Mode::Degraded && it.grant.as_deref() == Some("a");
@@ -172,6 +187,8 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> 
         run.wait(pause);
         run.kill(lost)?;
         run.heal_sites()?;
+        lab.repair(Target::WITNESS)?;
+        lab.start(Target::SiteB)?;
     }
     let is_waiting = |run: &Run| {
         let views = run.testbed.watch.views();
@@ -190,7 +207,7 @@ fn recover(run: &mut Run, disaster: Disaster, lost: Target) -> Result<Recovery> 
     let began = run.now();
     let name = lost.name();
     let mut words = vec!["recover", "--lost", &name, "--yes"];
-    words.extend((disaster != Disaster::PowerLoss).then_some("--accept-loss"));
+    words.extend(disaster.may_lose_transfers().then_some("--accept-loss"));
     let report = run_command(run, &words)?;
     let command_time = run.now() - began;
     let new = run.lab()?.cluster()?;

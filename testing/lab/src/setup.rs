@@ -31,6 +31,8 @@ pub struct Plan {
     pub filter_memory_mib: Option<u32>,
     /// Gives the lab a standby, if it has none.
     pub standby: bool,
+    /// See [`Cluster::witness_space_mib`]. It too counts only for a new lab.
+    pub witness_space_mib: Option<u32>,
 }
 
 impl Lab {
@@ -102,7 +104,8 @@ impl Lab {
         let partitions = plan.partitions.map_or_else(one_each, Ok)?;
         let state = State::new(roster, ports);
         let cluster = Cluster::create(&self.cluster_file(), partitions, node_plans(&state))?;
-        let cluster = Cluster { filter_memory_mib: plan.filter_memory_mib, ..cluster };
+        let &Plan { filter_memory_mib, witness_space_mib, .. } = plan;
+        let cluster = Cluster { filter_memory_mib, witness_space_mib, ..cluster };
         cluster.save()?;
         server::bootstrap(&cluster)?;
         state.save(&self.directory)

@@ -1,16 +1,18 @@
 //! Keeps a reserve of disk, so that disks which fill up stop new transfers and not the nodes.
 //!
-//! Every data node tells the others how much space it has, and each gateway decides by itself to log
+//! Every node tells the data nodes how much space it has, and each gateway decides by itself to log
 //! next to nothing that would be kept for ever: see `gateway::rationing`. Reads go on, because their barriers leave the log again with
 //! the next checkpoint. A wrong or old report can only cost time.
 //!
 //! The ledger can spare one replica of a partition, so one short disk stops nothing. That node uses its
 //! reserve up, and exits. It then still counts as short, or disks that fill one after another would end
 //! their nodes one by one.
+//!
+//! The witness's report is only shown. Its full disk stops nothing, and so neither can a false witness.
 
 use std::collections::BTreeMap;
 
-use replication::{Location, NodeId, NodeSet, Topology};
+use replication::{NodeId, NodeSet, Topology};
 use service::{DiskSpace, Mode, Status};
 
 use crate::message::SpaceReport;
@@ -34,7 +36,7 @@ pub(crate) struct Reserve {
 }
 
 impl Reserve {
-    /// Sends this node's space to every data node, itself included.
+    /// Sends this node's space to every data node, and to itself.
     pub fn announce(
         &self,
         space: DiskSpace,
@@ -42,15 +44,9 @@ impl Reserve {
         topology: &Topology,
         outbox: &mut Outbox,
     ) {
-        let holds_data = |&node: &NodeId| topology.location(node) != Location::Witness;
-        let gone_short = self.gone_short;
-        if holds_data(&outbox.me) {
-            for node in topology.nodes().filter(holds_data) {
-                outbox.send(
-                    node,
-                    Message::DiskSpace(SpaceReport { space, is_in_service, gone_short }),
-                );
-            }
+        let (me, gone_short) = (outbox.me, self.gone_short);
+        for node in topology.nodes().filter(|&node| node == me || node != topology.witness()) {
+            outbox.send(node, Message::DiskSpace(SpaceReport { space, is_in_service, gone_short }));
         }
     }
 
@@ -61,6 +57,8 @@ impl Reserve {
         topology: &Topology,
         outbox: &mut Outbox,
     ) {
+        let shown_only = SpaceReport { is_in_service: false, gone_short: NodeSet::EMPTY, ..report };
+        let report = if from == topology.witness() { shown_only } else { report };
         self.reports.insert(from, (outbox.now, report));
         let has_expired =
             |_: &_, (heard, _): &mut (Time, _)| outbox.now >= *heard + REPORT_EXPIRES_AFTER;
@@ -98,6 +96,11 @@ impl Reserve {
             short.extend(report.is_short().then_some(name));
             let shown = status.nodes.iter_mut().filter(|it| it.name == name);
             shown.for_each(|it| it.disk_space = Some(report.space));
+        }
+        if let Some((protection, (_, witness))) =
+            status.protection.as_mut().zip(self.reports.get(&topology.witness()))
+        {
+            protection.room_bytes = protection.room_bytes.min(witness.space.room_bytes());
         }
         status.out_of_space = outbox.is_out_of_space;
         if status.out_of_space {

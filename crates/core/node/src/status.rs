@@ -162,6 +162,16 @@ pub(crate) fn status(
         },
         grant: overview.grant.map(|site| site.to_string()),
         grant_number: overview.grant_number,
+        protection: overview.protection.map(|of_site| service::Protection {
+            protected: of_site.is_protected,
+            automatic_handover: of_site.has_heir,
+            stored_bytes: of_site.bytes,
+            room_bytes: if of_site.is_full {
+                0
+            } else {
+                of_site.bytes_max.saturating_sub(of_site.bytes)
+            },
+        }),
         evicted: overview.evicted.map(|site| site.to_string()),
         slow_site: overview.slow_site.map(|site| site.to_string()),
         recoveries: Default::default(),

@@ -16,6 +16,7 @@
 //! | `epochs` | the epoch at which the logs are cut, and the epochs that are executed again |
 //! | `doubt` | the requests that the lost machines may have answered otherwise |
 //! | `fallback` | the older copy that a replica keeps while its site catches up |
+//! | `witness_entries` | how the survivors get the entries that a lone site has left with the witness |
 //! | `plan` | which logs are kept, which copies are given up, and who votes |
 //! | `risk` | whether the lost machines may have acknowledged a transfer that no survivor has |
 //! | `procedure` | the order of the steps, which makes the command safe to kill and to run again |
@@ -31,6 +32,7 @@ mod survivor;
 #[cfg(test)]
 mod tests;
 mod up_to_date;
+mod witness_entries;
 
 pub use doubt::{Doubt, Said};
 pub use epochs::Epochs;
@@ -40,3 +42,4 @@ pub use procedure::{Machines, Outcome, Stop, recover};
 pub use risk::{Reason, Risk};
 pub use survivor::{Folder, Folders, Step, StepRefused};
 pub use up_to_date::UpToDateTimer;
+pub use witness_entries::SealedEntries;

@@ -1,8 +1,9 @@
 //! The order of a recovery's steps.
 //!
 //! ```text
-//!   inspect -> dry run -> confirm -> seal all -> plan -> adopt on all -> fence the lost -> store on all
-//!     -> mark the lost -> convert each -> record -> start                     the commit point ^
+//!   inspect -> dry run -> confirm -> seal all -> add the witness's entries -> plan -> adopt on all
+//!     -> fence the lost -> store on all -> mark the lost -> convert each -> record -> start
+//!                          ^ the commit point
 //! ```
 //! Until one folder has stored the plan, the command can be run again with any list of lost
 //! machines. A machine that has returned can then be sealed too, which loses nothing. Once a folder
@@ -35,7 +36,7 @@ use crate::doubt::{Said, binding_answers};
 use crate::plan::{
     check_damaged_plans, check_ledgers, check_numbers_of_witness, lacks_old_history,
 };
-use crate::{Folder, Folders, Plan, Refusal, Risk, Roster, Step};
+use crate::{Folder, Folders, Plan, Refusal, Risk, Roster, Step, witness_entries};
 
 /// The operator and the surviving machines, as a recovery sees them.
 pub trait Machines {
@@ -124,17 +125,21 @@ pub fn recover<M: Machines>(
         .values()
         .flat_map(|it| it.ledger.into_iter().chain(it.plan.as_ref().map(|it| it.ledger)));
     let ledger = machines.new_ledger_id(ids.fold(roster.ledger, Ord::max));
-    let plan_from = |machines: &mut M, folders: &Folders| {
-        let plan = make_plan(machines, &roster, folders, ledger)?;
+    let plan_from = |machines: &mut M, folders: &Folders, is_dry_run| {
+        let plan = make_plan(machines, &roster, folders, ledger, is_dry_run)?;
         check_for_rivals(&plan, &lost).map(|()| Box::new(plan)).map_err(Stop::Refused)
     };
-    let dry_run = plan_from(machines, &folders)?;
+    let dry_run = plan_from(machines, &folders, true)?;
     if !machines.confirm(&dry_run).map_err(Stop::Failed)? {
         return Ok(Outcome::Declined(dry_run));
     }
 
-    let folders = seal(machines, &folders, dry_run.old_ledger).map_err(Stop::Failed)?;
-    let plan = plan_from(machines, &folders)?;
+    let mut folders = seal(machines, &folders, dry_run.old_ledger).map_err(Stop::Failed)?;
+    if witness_entries::carry_over(machines, &roster, &folders).map_err(Stop::Failed)? {
+        // A second seal changes nothing, and describes the folders as they are now.
+        folders = seal(machines, &folders, dry_run.old_ledger).map_err(Stop::Failed)?;
+    }
+    let plan = plan_from(machines, &folders, false)?;
     let shown = BTreeSet::from_iter(dry_run.in_doubt.iter().map(|it| it.0));
     let is_accepted = Risk::is_within(plan.risk.as_ref(), dry_run.risk.as_ref())
         && plan.in_doubt.iter().all(|it| shown.contains(&it.0));
@@ -151,10 +156,13 @@ fn make_plan<M: Machines>(
     roster: &Roster,
     folders: &Folders,
     ledger: Uuid,
+    is_dry_run: bool,
 ) -> Result<Plan, Stop<M::Error>> {
     let a_loss = machines.announces_a_loss();
-    let plan_with =
-        |answers| Plan::announcing(a_loss, answers, roster, folders, ledger).map_err(Stop::Refused);
+    let plan_with = |answers| {
+        Plan::announcing(a_loss, is_dry_run, answers, roster, folders, ledger)
+            .map_err(Stop::Refused)
+    };
     let plan = plan_with(Answers::new())?;
     let Some(doubt) = plan.doubt else { return Ok(plan) };
 

@@ -50,7 +50,7 @@ pub struct GroupWrite {
 
 /// Asks for the entries from `from` and below `to`: at least one, and then no more than
 /// `bytes_max`. The answer is empty if `from` is no longer stored.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct LogRead {
     pub group: GroupId,
     pub from: u64,

@@ -52,7 +52,7 @@ pub use standby::{
 };
 pub use status::{
     CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, OpenHolds, PartitionStatus,
-    Status, Unconfirmed,
+    Protection, Status, Unconfirmed,
 };
 pub use verification::{
     BadObject, Damage, ObjectsCheck, ReplicaCheck, StoredPart, Verification, VerifyRefusal,

@@ -19,6 +19,10 @@ pub struct Status {
     pub grant: Option<String>,
     /// The number of the latest grant. It increases with each one.
     pub grant_number: u64,
+    /// What the loss of the site that holds the grant would cost. It is `None` while no site does, and until
+    /// the reporting node has heard the witness.
+    #[serde(default)]
+    pub protection: Option<Protection>,
     /// The site that an operator has evicted. The eviction has taken effect once the other site
     /// holds the grant.
     #[schemars(extend("enum" = ["a", "b", null]))]
@@ -79,6 +83,44 @@ impl Unconfirmed {
     pub fn add(&mut self, other: Self) {
         self.operators |= other.operators;
         self.members.extend(other.members);
+    }
+}
+
+/// How well the witness protects the transfers of a site that serves alone.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
+pub struct Protection {
+    /// Whether the witness and the other site have every acknowledged transfer between them.
+    pub protected: bool,
+    /// Whether the other site would take over by itself. Otherwise that needs `meridian recover`.
+    pub automatic_handover: bool,
+    /// How much the witness stores for the other site.
+    pub stored_bytes: u64,
+    /// How much more it can store, within its setting and on its disk. At 0 it stores only positions.
+    pub room_bytes: u64,
+}
+
+impl Protection {
+    /// A sentence for an operator, about the site that holds the grant.
+    pub fn describe(&self, holder: &str) -> String {
+        let [stored, room] = [self.stored_bytes, self.room_bytes].map(|bytes| bytes as f64 / 1e9);
+        let space =
+            format!("The witness stores {stored:.1} GB for it, and has room for {room:.1} GB more");
+        match *self {
+            Self { protected: false, room_bytes: 0, .. } => format!(
+                "site {holder} is NOT PROTECTED: the witness is full, so its latest transfers are saved there only"
+            ),
+            Self { protected: false, .. } => format!(
+                "site {holder} is NOT PROTECTED: the witness lacks some of its transfers, which are saved there only"
+            ),
+            Self { automatic_handover: true, .. } => {
+                format!(
+                    "site {holder} is protected: if it is lost, the other site takes over. {space}"
+                )
+            }
+            Self { automatic_handover: false, .. } => format!(
+                "site {holder} is protected: if it is lost, `meridian recover` loses nothing. {space}"
+            ),
+        }
     }
 }
 
@@ -185,7 +227,7 @@ pub struct NodeStatus {
     /// How far the node's wall clock is ahead of the time that the ledger goes by, while the
     /// reporting node hears it. The witness reports no such figures.
     pub clock_offset_ms: Option<i64>,
-    /// While the reporting node hears it. The witness neither has such a figure nor reports any.
+    /// While the reporting node hears it. The witness reports only its own.
     pub disk_space: Option<DiskSpace>,
     /// While the reporting node hears it, if the node has object stores.
     pub history: Option<crate::HistoryStatus>,
@@ -209,6 +251,11 @@ impl DiskSpace {
 
     pub fn is_in_reserve(&self) -> bool {
         self.free_bytes < self.reserve_bytes
+    }
+
+    /// How much more fits before the reserve.
+    pub fn room_bytes(&self) -> u64 {
+        self.free_bytes.saturating_sub(self.reserve_bytes)
     }
 
     pub fn days_left(&self) -> Option<u64> {

@@ -1,6 +1,7 @@
 //! `meridian drill`
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::ValueEnum;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -47,8 +48,12 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
     holds: Option<u64>,
-    /// Make the `recover` drill inject only this disaster [default: power-loss, and then
-    /// lost-holder]
+    /// How long after the cut the `rolling-disaster` drill destroys the site [default: between 0.25
+    /// and 60, drawn from the seed]
+    #[arg(long, value_name = "S", value_parser = cut_seconds)]
+    cut_seconds: Option<Duration>,
+    /// Make the `recover` drill inject only this disaster [default: power-loss, lost-holder
+    /// and then lone-site]
     #[arg(long)]
     disaster: Option<Disaster>,
     /// The `meridian` program of an earlier release, from which the `upgrade` drill starts
@@ -64,19 +69,31 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { name, site, behind, highest, holds, disaster, older, mut run, .. }: Args,
+    Args { name, site, behind, highest, holds, cut_seconds, disaster, older, mut run, .. }: Args,
 ) -> anyhow::Result<Report> {
     anyhow::ensure!(
         older.is_none() || name == Some(Drill::Upgrade),
         "only `upgrade` takes --older"
     );
+    anyhow::ensure!(
+        cut_seconds.is_none() || name == Some(Drill::RollingDisaster),
+        "only `rolling-disaster` takes --cut-seconds"
+    );
     (run.older, run.drill) = (older, name);
     match name {
         Some(drill) => run.perform(drill.needs_lab(), |testbed| {
-            drill.run(testbed, DrillOptions { site, behind, highest, holds, disaster })
+            drill.run(
+                testbed,
+                DrillOptions { site, behind, highest, holds, cut_for: cut_seconds, disaster },
+            )
         }),
         None => Ok(list()),
     }
+}
+
+fn cut_seconds(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().filter(|seconds| (0.25..=3_600.0).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or("give a number of seconds from 0.25 to 3600")
 }
 
 fn list() -> Report {

@@ -48,6 +48,10 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     }
     let answered = !status.seen_by.is_empty();
     let mut lines = vec![headline(&status)];
+    let protection = status.protection.zip(status.grant.as_ref());
+    lines.extend(
+        protection.map(|(protection, holder)| format!("  {}", protection.describe(holder))),
+    );
     lines.extend(status.waiting_for.iter().map(|what| format!("  waiting for {what}")));
     let warnings =
         status.nodes.iter().flat_map(|it| [it.clock_warning(), it.space_warning()]).flatten();
@@ -61,6 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         lines.extend(table(&status));
         lines.push(format!("\nAs seen by {}.", status.seen_by));
         lines.extend(space_line(&status));
+        lines.extend(witness_space_line(&status));
         lines.extend(history_line(&status));
         let lag_ms = status.standby.as_ref().and_then(|standby| standby.lag_ms());
         lines.extend(
@@ -100,12 +105,18 @@ pub(super) fn headline(status: &Status) -> String {
 }
 
 fn space_line(status: &Status) -> Option<String> {
-    let disks = status.nodes.iter().filter_map(|node| node.disk_space);
-    let room = disks.clone().map(|it| it.free_bytes.saturating_sub(it.reserve_bytes)).min()?;
+    let data_nodes = status.nodes.iter().filter(|node| node.site != "witness");
+    let disks = data_nodes.filter_map(|node| node.disk_space);
+    let room = disks.clone().map(|disk| disk.room_bytes()).min()?;
     let days = disks.filter_map(|it| it.days_left()).min();
     let lasts =
         days.map(|days| format!(", and the space lasts {days} more days")).unwrap_or_default();
     Some(format!("The sites' fullest disk has room for {:.1} GB{lasts}.", room as f64 / 1e9))
+}
+
+fn witness_space_line(status: &Status) -> Option<String> {
+    let disk = status.nodes.iter().find(|node| node.site == "witness")?.disk_space?;
+    Some(format!("The witness's disk has room for {:.1} GB.", disk.room_bytes() as f64 / 1e9))
 }
 
 fn history_line(status: &Status) -> Option<String> {

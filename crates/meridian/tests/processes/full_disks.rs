@@ -66,21 +66,15 @@ fn with_full_disks_the_notes_of_limits_hold_up_no_backup_and_no_suspension() {
     assert!(saved.matches("set_rate_limit").count() > 1_000, "they have used the blocks' ration");
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the status does not show the witness's full disk")]
-    fn the_status_shows_that_the_witnesss_disk_is_full() {
-        let dir = TestDir::with_lab();
-        dir.succeed("lab fill-disk all --leave-mb 200 --dir .");
-        let is_shown_full = |name: &str| {
-            let status = status_at(&dir, "b1");
-            let node = status["nodes"].as_array().unwrap().iter().find(|it| it["name"] == name);
-            let space = &node.unwrap()["disk_space"];
-            space["free_bytes"].as_u64() < space["reserve_bytes"].as_u64()
-        };
-        until(|| NODES.into_iter().all(is_shown_full));
-        assert!(is_shown_full("witness"), "the status does not show the witness's full disk");
-    }
+#[test]
+fn the_status_shows_that_the_witnesss_disk_is_full() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab fill-disk all --leave-mb 200 --dir .");
+    let is_shown_full = |name: &str| {
+        let status = status_at(&dir, "b1");
+        let node = status["nodes"].as_array().unwrap().iter().find(|it| it["name"] == name);
+        let space = &node.unwrap()["disk_space"];
+        space["free_bytes"].as_u64() < space["reserve_bytes"].as_u64()
+    };
+    until(|| NODES.into_iter().chain(["witness"]).all(is_shown_full));
 }

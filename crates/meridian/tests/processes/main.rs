@@ -25,6 +25,7 @@ mod hosts;
 mod impostor;
 mod kills;
 mod ledger_change;
+mod lone_site;
 mod losses;
 mod machines;
 mod maintenance;

@@ -65,18 +65,25 @@ pub struct Installation(pub TestDir);
 
 impl Installation {
     /// Installs a cluster in which account 1 opened with 1,000. Site A then holds the grant,
-    /// settles transfer 0 alone, and is lost.
+    /// settles transfer 0 alone, and is lost. The witness has had no room for that transfer.
     fn after_the_loss_of_the_holder() -> Self {
-        let this = Self::serving();
-        this.systemctl("stop", &SITE_B);
-        until(|| this.run("status").1["grant"] == "a");
-        assert_eq!(this.pay(0)["outcome"], "settled");
-        this.systemctl("stop", &SITE_A);
-        this
+        Self::with_witness_space(Some(0)).lose_the_holder()
+    }
+
+    fn lose_the_holder(self) -> Self {
+        self.systemctl("stop", &SITE_B);
+        until(|| self.run("status").1["grant"] == "a");
+        assert_eq!(self.pay(0)["outcome"], "settled");
+        self.systemctl("stop", &SITE_A);
+        self
     }
 
     /// Account 1 has 1,000, and both sites serve.
     pub fn serving() -> Self {
+        Self::with_witness_space(None)
+    }
+
+    fn with_witness_space(witness_space_mib: Option<u32>) -> Self {
         let this = Self(TestDir::new());
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
         let [a, b] = [1, 4]
@@ -84,6 +91,7 @@ impl Installation {
         this.0.succeed(&format!(
             "init --dir prod --site-a {a} --site-b {b} --witness {network}.7 --single-operator"
         ));
+        Cluster { witness_space_mib, ..this.operators_file() }.save().unwrap();
         this.succeed("pack");
         for name in SITE_A.into_iter().chain(SURVIVORS) {
             this.install(name);
@@ -295,6 +303,19 @@ fn a_recovery_that_cannot_read_every_survivor_changes_nothing() {
     machines.systemctl("start", &SITE_A);
     until(|| machines.run("status").1["mode"] == "normal");
     assert_eq!(machines.succeed("verify --wait 60")["verdict"], "sound");
+}
+
+#[test]
+fn a_recovery_that_fails_while_it_copies_the_witnesss_entries_still_loses_nothing() {
+    let machines = Installation::serving().lose_the_holder();
+    let recover = "recover --lost a --yes --timeout 60 --shell=./{name}/ssh";
+    for (machine, moment) in [("witness", "after-ReadSealed"), ("b1", "before-Extend")] {
+        fs::write(machines.path(machine, &format!("fail-{moment}")), "").unwrap();
+        let (status, report) = machines.run(recover);
+        assert!(status == Some(2) && report.to_string().contains("connection lost"), "{report}");
+    }
+    assert_eq!(machines.succeed(recover)["may_lose_transfers"], false);
+    assert_eq!(machines.pay(0)["replayed"], true);
 }
 
 #[test]

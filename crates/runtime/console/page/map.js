@@ -43,7 +43,7 @@ export function showCluster(cluster) {
   );
 }
 
-function verdict(cluster, { mode, grant, evicted, slow_site, seen_by, nodes, out_of_space }) {
+function verdict(cluster, { mode, grant, protection, evicted, slow_site, seen_by, nodes, out_of_space }) {
   const [holder, other] = grant ? [siteName(grant), siteName(OTHER[grant])] : [];
   if (out_of_space && mode !== "unavailable") {
     return { tone: "bad", title: "The disks are full", text: "New transfers are refused until space is freed. Reads go on." };
@@ -65,7 +65,8 @@ function verdict(cluster, { mode, grant, evicted, slow_site, seen_by, nodes, out
   if (mode === "degraded") {
     const granted = slow_site ? `Commits took too long with ${other}.` : "The witness has granted it service.";
     const why = evicted === OTHER[grant] ? `An operator has evicted ${other}.` : granted;
-    const text = `${why} New transfers are saved in ${holder} only.`;
+    const where = protection?.protected ? "and, encrypted, at the witness" : "only";
+    const text = `${why} New transfers are saved in ${holder} ${where}.`;
     return { tone: "warn", title: sentence(`${holder} serves alone`), text };
   }
   if (mode === "recovering") {

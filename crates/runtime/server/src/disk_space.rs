@@ -20,7 +20,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 const SAMPLES_KEPT: usize = 7 * 24 * 60;
 
 /// Reports to the node for ever.
-pub(crate) fn watch(data: &Path, inbox: &Inboxes) {
+pub(crate) fn watch(data: &Path, is_witness: bool, inbox: &Inboxes) {
     let (checkpoints, mut growth) = (store::checkpoints_in(data), Growth::default());
     let (started, mut checkpoint_bytes, mut log_bytes) = (Instant::now(), 0, 0);
     loop {
@@ -30,8 +30,10 @@ pub(crate) fn watch(data: &Path, inbox: &Inboxes) {
         // This goes through the C library, where a lab can answer for a disk that is not really full.
         if let Ok(disk) = fs2::statvfs(data) {
             let (size, free_bytes) = (disk.total_space(), disk.available_space());
-            let reserve_bytes = reserve(size, checkpoint_bytes, log_bytes);
-            growth.note(started.elapsed(), size.saturating_sub(free_bytes));
+            // The witness's log is never copied, and what it gains in an outage it loses afterwards.
+            let (copied, passing) = if is_witness { (0, log_bytes) } else { (log_bytes, 0) };
+            let reserve_bytes = reserve(size, checkpoint_bytes, copied);
+            growth.note(started.elapsed(), size.saturating_sub(free_bytes + passing));
             let seconds_left = growth.seconds_for(free_bytes.saturating_sub(reserve_bytes));
             let space = DiskSpace { size_bytes: size, free_bytes, reserve_bytes, seconds_left };
             inbox.give(Input::DiskSpace(space));

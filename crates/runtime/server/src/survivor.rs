@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use config::{Amendment, Cluster, Loss, Origin, PolicyFile, Predecessor, Site, Stamp};
 use ledger::PartitionId;
-use recovery::{Folder, Plan, Roster, Step};
+use recovery::{Folder, Plan, Roster, SealedEntries, Step};
 use replication::{Address, Machine, SitesKey};
 use store::Identity;
 use store::offline::{Claim, Contents};
@@ -49,6 +49,11 @@ impl Survivor<'_> {
             folder.requests =
                 doubt.requests(self.name, &log, &store::offline::read_fallbacks(self.data)?);
         }
+        if let Step::ReadSealed(reads) = step {
+            let entries = store::offline::read_entries(self.data, reads)?;
+            let pieces = entries.iter().map(|entries| SealedEntries::of(entries));
+            folder.sealed_entries = reads.iter().map(|read| read.group).zip(pieces).collect();
+        }
         if self.is_witness()? {
             folder.statements = statements::stored(self.data)?;
         }
@@ -70,7 +75,7 @@ impl Survivor<'_> {
         // Another run of the command may have changed the directory since it was read without the
         // lock.
         let claim = Claim::new(self.data)?;
-        if let Step::Store(_) | Step::Convert(_) = step {
+        if let Step::Extend { .. } | Step::Store(_) | Step::Convert(_) = step {
             claim.make_log_durable()?;
         }
         let folder = self.describe(claim.read()?)?;
@@ -85,7 +90,18 @@ impl Survivor<'_> {
             step.check_cluster_file(Cluster::load(&self.cluster.file)?.id)?;
         }
         match step {
-            Step::Inspect | Step::Probe | Step::ListRequests(_) | Step::Start => Ok(()),
+            Step::Inspect
+            | Step::Probe
+            | Step::ListRequests(_)
+            | Step::ReadSealed(_)
+            | Step::Start => Ok(()),
+            Step::Extend { pieces, .. } => {
+                let Contents { log, checkpoints, .. } = claim.read()?;
+                let checkpoint_of = |group| {
+                    checkpoints.iter().find(|(of, ..)| *of == group).map(|(_, at, _)| at.clone())
+                };
+                Ok(claim.write_log(folder.extension(log, checkpoint_of, pieces))?)
+            }
             Step::Seal { ledger, .. } => self.seal(claim, folder, *ledger),
             Step::Adopt { plan, .. } => self.adopt(plan),
             Step::Fence { plan, is_stored } => {

@@ -64,7 +64,21 @@ pub fn read(dir: &Path) -> Result<Contents, Error> {
 pub fn read_entries(dir: &Path, reads: &[LogRead]) -> Result<Vec<Vec<Entry>>, Error> {
     let data_dir = DataDir::unlocked(dir);
     let read_all = || -> io::Result<_> {
-        reads.iter().copied().map(Reader::open(&data_dir.log())?.into_reads()).collect()
+        let read = Reader::open(&data_dir.log())?.into_reads();
+        // One read may end early, at a segment that has yet to be searched.
+        let read_through = |&wanted: &LogRead| {
+            let (mut entries, mut rest) = (Vec::new(), wanted);
+            while rest.from < rest.to && (entries.is_empty() || rest.bytes_max > 0) {
+                let more = read(rest)?;
+                let Some(last) = more.last() else { break };
+                let bytes = more.iter().map(|entry| entry.data.len()).sum();
+                (rest.from, rest.bytes_max) =
+                    (last.index + 1, rest.bytes_max.saturating_sub(bytes));
+                entries.extend(more);
+            }
+            Ok(entries)
+        };
+        reads.iter().map(read_through).collect()
     };
     read_all().map_err(|cause| reading_error(&data_dir, cause))
 }

@@ -98,6 +98,28 @@ impl Gauges {
             "The latest grant's number, which increases with each grant.",
             status.grant_number as f64,
         );
+        self.one(
+            "unprotected",
+            "1 if a site serves alone, and the witness lacks some of its transfers.",
+            status.protection.is_some_and(|protection| !protection.protected).into(),
+        );
+        if let Some(protection) = status.protection {
+            self.one(
+                "automatic_handover",
+                "While a site serves alone, 1 if the other would take over from it by itself.",
+                protection.automatic_handover.into(),
+            );
+            self.one(
+                "witness_stored_bytes",
+                "While a site serves alone, how much of its log the witness stores.",
+                protection.stored_bytes as f64,
+            );
+            self.one(
+                "witness_room_bytes",
+                "While a site serves alone, how much more the witness can store.",
+                protection.room_bytes as f64,
+            );
+        }
         let modes = self.add("mode", "1 for the cluster's mode, as this node sees it.", &["mode"]);
         for (name, mode) in MODES {
             modes.with_label_values(&[name]).set((status.mode == mode).into());

@@ -100,6 +100,7 @@ impl Cluster {
             promoted_from: None,
             topology_version: 0,
             filter_memory_mib: None,
+            witness_space_mib: None,
             nodes: nodes.into_iter().map(|plan| plan.lay_out(file)).collect(),
             members: Default::default(),
         }

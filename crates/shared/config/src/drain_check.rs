@@ -116,6 +116,7 @@ mod tests {
                 moving: false,
                 out_of_space: false,
                 standby: None,
+                protection: None,
                 lost_ledger: None,
                 unconfirmed: Default::default(),
                 holds: Default::default(),

@@ -58,6 +58,9 @@ pub struct Cluster {
     /// Each node's memory for the ID index's Bloom filters: see [`Self::filter_bytes`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filter_memory_mib: Option<u32>,
+    /// The witness's space for a lone site's entries: see [`Self::witness_bytes`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub witness_space_mib: Option<u32>,
     /// The certificate authority's certificate, which has signed all the others.
     pub ca: PathBuf,
     /// The certificate authority's private key, which is needed only to issue certificates.
@@ -177,6 +180,11 @@ impl Cluster {
     /// The default is enough for 270 million IDs. The filters of older ones are read from the disk.
     pub fn filter_bytes(&self) -> u64 {
         u64::from(self.filter_memory_mib.unwrap_or(512)) << 20
+    }
+
+    /// The default is enough for over ten minutes of 40,000 confirmed payments a second.
+    pub fn witness_bytes(&self) -> u64 {
+        u64::from(self.witness_space_mib.unwrap_or(16 << 10)) << 20
     }
 
     pub fn node(&self, name: &str) -> Result<&Node, Error> {

@@ -44,6 +44,7 @@ impl Cluster {
         (cluster.predecessor, cluster.origin) = (Some(backed_up), Some(origin));
         cluster.keeps_two_person = predecessor.is_some_and(|it| it.keeps_two_person);
         cluster.filter_memory_mib = predecessor.and_then(|it| it.filter_memory_mib);
+        cluster.witness_space_mib = predecessor.and_then(|it| it.witness_space_mib);
         match predecessor.filter(|_| origin == Origin::Restore) {
             Some(predecessor) => {
                 cluster.inherit(predecessor)?;

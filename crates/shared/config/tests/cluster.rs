@@ -480,9 +480,10 @@ fn restored(old: &Cluster, to: &std::path::Path, policy: &meridian_config::Polic
 #[test]
 fn a_restore_keeps_the_memory_for_filters() {
     let (directory, mut old) = create();
-    old.filter_memory_mib = Some(9_000);
+    (old.filter_memory_mib, old.witness_space_mib) = (Some(9_000), Some(70));
     let new = restored(&old, &directory.path().join("new"), &Default::default());
     assert_eq!(Cluster::load(&new.file).unwrap().filter_memory_mib, Some(9_000));
+    assert_eq!(Cluster::load(&new.file).unwrap().witness_bytes(), 70 << 20);
 }
 
 #[test]

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use ledger::PartitionId;
 use node::fallbacks::StoredFallback;
-use recovery::{Folder, Plan, Step};
+use recovery::{Folder, Plan, SealedEntries, Step};
+use replication::disk::LogRead;
 use replication::{GroupId, NodeId, SitesKey};
 use uuid::Uuid;
 
@@ -80,13 +81,30 @@ impl World<'_> {
             let log = self.machine(node).load().log;
             folder.requests = doubt.requests(name(node), &log, &self.stored_fallbacks(node));
         }
+        if let Step::ReadSealed(reads) = step {
+            // Short pieces make a recovery take several.
+            let contents = &self.machine(node).disk.contents;
+            let piece = |&read: &LogRead| contents.read(LogRead { bytes_max: 16 << 10, ..read });
+            let piece = |read: &LogRead| (read.group, SealedEntries::of(&piece(read)));
+            folder.sealed_entries = reads.iter().map(piece).collect();
+        }
         if !folder.needs(name(node), step).map_err(|why| Failed::Step(node, why))? {
             return Ok(folder);
         }
         step.check_cluster_file(self.machine(node).ledger)
             .map_err(|why| Failed::Step(node, why))?;
         match step {
-            Step::Inspect | Step::ListRequests(_) => {}
+            Step::Inspect | Step::ListRequests(_) | Step::ReadSealed(_) => {}
+            Step::Extend { pieces, .. } => {
+                begin(self, Stage::Seal)?;
+                let contents = &mut self.machine_mut(node).disk.contents;
+                let stored = contents.load();
+                let checkpoint_of = |group: GroupId| {
+                    let mut checkpoints = stored.checkpoints.iter();
+                    checkpoints.find(|it| it.ledger.id().0 == group.0).map(|it| it.applied.clone())
+                };
+                contents.write(folder.extension(stored.log.clone(), checkpoint_of, pieces));
+            }
             Step::Probe | Step::Fence { .. } => unreachable!("the command reaches no lost machine"),
             Step::Start => {
                 begin(self, Stage::Start)?;

@@ -14,16 +14,19 @@ const SYNCS_FOR_AT_MOST: Duration = Duration::from_secs(2);
 const SYNC_P99_MAX: Duration = Duration::from_millis(5);
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 const GB: u64 = 1_000_000_000;
+/// The reserve of disk, and the log's unused segments.
+const WITNESS_SPARE: u64 = 5 * GB / 2;
 
-pub(super) fn check(data: &Path, is_witness: bool) -> Vec<Check> {
-    let checks = || Ok(vec![syncs(data, is_witness)?, space(data, is_witness)?]);
+/// `witness_bytes` is the space for a lone site's entries, if this machine is the witness.
+pub(super) fn check(data: &Path, witness_bytes: Option<u64>) -> Vec<Check> {
+    let checks = || Ok(vec![syncs(data)?, space(data, witness_bytes)?]);
     checks().unwrap_or_else(|error: io::Error| {
         let found = format!("cannot write in {}: {error}", data.display());
         vec![Check::new("disk", Verdict::Failed, found, "mounted, and named with --data")]
     })
 }
 
-fn syncs(data: &Path, is_witness: bool) -> io::Result<Check> {
+fn syncs(data: &Path) -> io::Result<Check> {
     if rustix::fs::statfs(data)?.f_type as u32 == TMPFS_MAGIC {
         return Ok(Check::new(
             "sync time",
@@ -34,7 +37,7 @@ fn syncs(data: &Path, is_witness: bool) -> io::Result<Check> {
     }
     let times = time_syncs(data)?;
     let [median, p99] = [50, 99].map(|percent| times[times.len() * percent / 100]);
-    let good = if is_witness { SYNC_P99_MAX } else { Duration::from_millis(1) };
+    let good = Duration::from_millis(1);
     Ok(Check::new(
         "sync time",
         Verdict::of(median <= good, p99 <= SYNC_P99_MAX),
@@ -59,10 +62,13 @@ fn time_syncs(data: &Path) -> io::Result<Vec<Duration>> {
     Ok(times)
 }
 
-fn space(data: &Path, is_witness: bool) -> io::Result<Check> {
+fn space(data: &Path, witness_bytes: Option<u64>) -> io::Result<Check> {
     let disk = rustix::fs::statvfs(data)?;
     let free = disk.f_bavail.saturating_mul(disk.f_frsize);
-    let (good, least) = if is_witness { (GB, GB / 10) } else { (20 * GB, 5 * GB) };
+    // A witness with less than its entries need still breaks ties, but protects a lone site for less long.
+    let of_witness =
+        |entries: u64| ((entries + entries / 4 + WITNESS_SPARE).next_multiple_of(GB), GB / 10);
+    let (good, least) = witness_bytes.map_or((20 * GB, 5 * GB), of_witness);
     let wanted = format!("at least {}", gigabytes(good));
     Ok(Check::new("free space", Verdict::of(free >= good, free >= least), gigabytes(free), wanted))
 }

@@ -85,7 +85,8 @@ pub fn run(Args { cluster, name, data }: Args) -> anyhow::Result<Report> {
     let cluster = cluster.load()?;
     let me = cluster.node(&name)?;
     let is_witness = me.site == Site::Witness;
-    let mut checks = disk::check(data.as_ref().unwrap_or(&me.data), is_witness);
+    let mut checks =
+        disk::check(data.as_ref().unwrap_or(&me.data), is_witness.then(|| cluster.witness_bytes()));
     checks.extend(machine::check(is_witness, server::open_files_needed(&cluster, me)));
     checks.extend(network::check(me, &cluster.nodes));
     let verdict = checks.iter().map(|it| it.verdict).max().unwrap_or(Verdict::Ok);

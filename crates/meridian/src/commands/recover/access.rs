@@ -144,6 +144,8 @@ fn announce(step: &Step, names: &[String]) {
         Step::Inspect => "reading the logs of",
         Step::ListRequests(_) => "reading the requests in doubt on",
         Step::Seal { .. } => "stopping and sealing",
+        Step::ReadSealed(_) => "reading the lone site's entries on",
+        Step::Extend { .. } => "adding them to the logs of",
         Step::Adopt { .. } => "writing the new ledger ID to",
         Step::Store(_) => "storing the plan on",
         Step::Convert(_) => "converting",

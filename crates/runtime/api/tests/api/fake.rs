@@ -362,6 +362,7 @@ impl State {
             topology_version: 0,
             moving: false,
             out_of_space: false,
+            protection: None,
             lost_ledger: None,
             unconfirmed: Default::default(),
             standby: None,

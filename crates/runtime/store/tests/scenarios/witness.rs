@@ -65,10 +65,10 @@ fn entries_are_read_back_after_any_number_of_starts_and_no_start_loads_them() {
     assert_eq!([reach(&machine, 1, 5_000), reach(&machine, 0, 0)], [12_000; 2]);
 
     assert!(offline::read(&machine.path("")).unwrap().log.groups[0].entries.is_empty());
-    let read = LogRead { group: GroupId(1), from: 10, to: 20, bytes_max: usize::MAX };
+    let read = LogRead { group: GroupId(1), from: 10, to: 11_000, bytes_max: usize::MAX };
     assert!(
         offline::read_entries(&machine.path(""), &[read]).unwrap()
-            == [entries(1, 10..20, 1).entries]
+            == [entries(1, 10..11_000, 1).entries]
     );
 }
 
