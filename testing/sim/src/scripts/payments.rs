@@ -42,7 +42,7 @@ scripts![
     site_that_was_suspended_with_its_clocks_posts_no_expired_hold: ProductionRoles,
     payment_that_is_nearly_due_settles_beside_a_wrong_clock_and_a_dead_node: ProductionRoles,
     site_that_starts_fast_beside_a_slow_witness_ends_no_hold_early: Unwitnessed,
-    ledger_of_an_earlier_release_ends_no_hold_early: FirstPayments,
+    ledger_of_an_earlier_release_ends_no_hold_early: FirstPayments & Unwitnessed,
     gateway_that_does_not_hear_the_slow_clocks_lets_no_deadline_pass,
     gateway_that_hears_one_of_the_slow_clocks_lets_no_deadline_pass,
     payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks,
