@@ -31,4 +31,7 @@ A fresh read waits too, since its barrier is a command. A stored decision may be
 
 ## Tests
 Under the feature `simulation`, a node can serve under earlier rules, and so make an earlier release's logs. One random run in seven opens its accounts so, and is then killed and upgraded.
-The scripts in `upgrades.rs` interrupt the switch and lose it in a recovery. 23 scripts of payments had run under rules 3, and now run under 9.
+The scripts in `upgrades.rs` interrupt the switch and lose it in a recovery. The scripts of payments had run under rules 3, and now run under 9. Two make their holds before an upgrade, since only those reserve no room.
+
+Without the gate, an operator's transfer was missing from the audit log, and a funding that took effect got `conflict` in some of six seeds. Without the switch too, a hold ended 625 ms early.
+The API's fake node had claimed rules 1, so its tests never saw a chain with several accounts. It now ends each chain at the second account, as a node may.
