@@ -16,7 +16,7 @@ use crate::world::World;
 scripts![
     leader_has_a_bad_disk,
     witness_has_a_bad_disk,
-    two_voters_have_bad_disks: BareAtFirst,
+    two_voters_have_bad_disks,
     voter_and_witness_have_bad_disks,
     only_sites_leader_has_a_bad_disk,
     witness_forgets_the_grant,
@@ -53,15 +53,15 @@ fn witness_has_a_bad_disk(world: &mut World) {
     expect_recovery(world);
 }
 
-/// A transfer is acknowledged when only a1, a2 and b1 have it, and then two of those three lose it.
+/// A transfer is acknowledged when only the four data voters have it, and then two of them lose it.
 fn two_voters_have_bad_disks(world: &mut World) {
-    world.cut(A1, A3 | B2 | B3);
+    world.hold(|packet| append(packet, ALL, A3 | B3));
     world.pay_until_settled(A1);
     world.require(
-        "b2 lacks the transfer",
-        world.p0_replica(B2).last.index < world.p0_replica(A1).committed,
+        "b3 lacks the transfer",
+        world.p0_replica(B3).last.index < world.p0_replica(A1).committed,
     );
-    let two = world.rng.pick(&[A1 | A2, A1 | B1, A2 | B1]);
+    let two = world.rng.pick(&[A1 | A2, A1 | B1, A2 | B1, A1 | B2, A2 | B2, B1 | B2]);
     world.restart_on_bad_disk(two);
     world.repair_links();
     expect_recovery(world);

@@ -17,10 +17,10 @@ scripts![
     replica_with_a_replaced_entry_hears_the_next_terms_acknowledgements,
     entry_of_an_earlier_term_reaches_three_voters_and_is_replaced,
     new_leader_remembers_acknowledgements_of_the_last_term,
-    only_the_leader_and_the_learners_have_an_entry: BareAtFirst,
-    replica_with_a_stalled_disk_hears_from_a_former_voter: BareAtFirst,
+    only_the_leader_and_the_learners_have_an_entry: BareMajorities,
+    replica_with_a_stalled_disk_hears_from_a_former_voter: BareMajorities,
     three_voters_of_one_site_acknowledge_during_a_change_of_voters,
-    learner_misses_the_restart_of_a_voter_that_forgot: BareAtFirst,
+    learner_misses_the_restart_of_a_voter_that_forgot: BareMajorities,
     transfers_are_answered_while_the_leaders_disk_stalls,
 ];
 

@@ -23,14 +23,14 @@ use crate::world::World;
 
 scripts![
     voter_forgets_its_vote_and_a_rival_asks_for_it,
-    witness_crashes_before_its_vote_is_synced: BareAtFirst,
+    witness_crashes_before_its_vote_is_synced: BareMajorities,
     witness_crashes_before_its_grant_is_synced,
     checkpoint_arrives_after_the_log_has_passed_it,
     old_leader_crashes_between_a_fetch_and_clearing_its_log,
     learner_has_an_entry_that_a_live_voter_lacks,
     voter_restarts_on_a_bad_disk_while_the_other_copy_is_out_of_reach,
     voter_restarts_on_a_bad_disk_before_the_third_has_heard_of_its_commit,
-    voter_hears_the_recovery_entry_of_its_earlier_incarnation: BareAtFirst,
+    voter_hears_the_recovery_entry_of_its_earlier_incarnation: BareMajorities,
 ];
 
 /// b1 wins a term with the votes of b2 and the witness, and then its disk hangs, so no log shows

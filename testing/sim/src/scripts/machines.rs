@@ -22,7 +22,7 @@ scripts![
     replaced_node_returns_to_peers_with_old_disks,
     replaced_node_starts_again_beside_its_successor,
     stored_answer_to_a_replaced_machine_stops_nobody,
-    machine_that_a_partition_waits_for_is_not_replaced: RotatingRoles & BareAtFirst,
+    machine_that_a_partition_waits_for_is_not_replaced: RotatingRoles,
     two_operators_replace_one_machine_at_two_leaders,
     whole_site_is_replaced_while_the_other_serves_alone,
     site_fails_in_the_middle_of_a_move,
@@ -151,7 +151,7 @@ fn replaced_node_starts_again_beside_its_successor(world: &mut World) {
 
 /// Partition 0 serves, and partition 1 has lost three of its five voters.
 fn machine_that_a_partition_waits_for_is_not_replaced(world: &mut World) {
-    world.kill(W | B2 | B3);
+    world.kill(W | A3 | B3);
     world.wait_about_a_second();
     let replacement = world.replacement_of(W);
     let refusal = world.ask(ALL, &replacement);

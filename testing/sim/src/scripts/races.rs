@@ -18,7 +18,7 @@ scripts![
     learner_holds_the_only_full_log,
     learner_wins_with_a_forgotten_vote,
     learner_commits_with_a_forgotten_acknowledgement,
-    voter_that_lost_an_entry_is_asked_to_vote: BareAtFirst,
+    voter_that_lost_an_entry_is_asked_to_vote,
     acknowledgement_is_forgotten_before_the_commit,
     acknowledgement_of_an_old_incarnation_arrives_late,
     two_voters_forget_acknowledgements_that_the_leader_has,
@@ -120,15 +120,17 @@ fn learner_commits_with_a_forgotten_acknowledgement(world: &mut World) {
     world.resume();
 }
 
-/// a2, b2 and the witness are a majority, and none of them has a transfer that a2 once
-/// acknowledged.
+/// a2, b2 and the witness are a majority, and with the learners a wide quorum. None of them has a transfer
+/// that a2 and b2 once acknowledged.
 fn voter_that_lost_an_entry_is_asked_to_vote(world: &mut World) {
     world.quiesce();
-    world.hold(|packet| raft(packet, A1, ALL - A2 - B1));
+    world.hold(|packet| raft(packet, A1, ALL - A2 - B1 - B2) || append(packet, ALL, A3 | B3));
     world.pay_until_settled(A1);
     world.hold(|packet| raft(packet, A1 | B1, ALL));
-    world.restart_on_bad_disk(A2);
-    world.reach("a2 has finished restart recovery", |world| world.p0_replica(A2).admitted);
+    world.restart_on_bad_disk(A2 | B2);
+    world.reach("both have finished restart recovery", |world| {
+        world.p0_replica(A2).admitted && world.p0_replica(B2).admitted
+    });
     world.require(
         "b2 lacks the transfer",
         world.p0_replica(B2).last.index < world.p0_replica(A1).committed,
