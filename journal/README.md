@@ -64,6 +64,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1020 The other site takes over from a lone site by an ordinary election](decisions/1020-a-handover-is-an-election.md)
 - [1021 A lone site commits only with the witness](decisions/1021-a-lone-site-commits-only-with-the-witness.md)
 - [1060 Two operators may vouch for a machine's disk](decisions/1060-operators-vouch-for-the-disks.md)
+- [1062 A freeze is no crash where no revert is possible](decisions/1062-a-freeze-is-no-crash-where-no-revert-is-possible.md)
 
 ### Transfers and reads
 
@@ -863,7 +864,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-63](bugs/replication-63-a-given-up-site-answers-stale-reads.md) | A site that a recovery had given up went on answering reads | Fixed |
 | [replication-64](bugs/replication-64-the-pause-for-a-snapshot-hid-the-revert.md) | The pause for a snapshot hid a later revert to that snapshot | Fixed |
 | [replication-65](bugs/replication-65-an-empty-machine-answered-for-its-site.md) | One empty machine answered for its whole site, and old disks served | Fixed |
-| [replication-66](bugs/replication-66-freezes-in-turn-make-a-lone-site-wait.md) | Freezes in turn make a lone site wait for the dead one | Open |
+| [replication-66](bugs/replication-66-freezes-in-turn-make-a-lone-site-wait.md) | Freezes in turn make a lone site wait for the dead one | Fixed, or ended by a vouch |
 | [replication-67](bugs/replication-67-a-leader-was-slow-to-notice-a-fetched-checkpoint.md) | A leader was slow to notice that a follower had fetched a checkpoint | Fixed |
 | [replication-68](bugs/replication-68-a-stall-made-the-link-look-congested.md) | One stall made the link look congested for as long as a replica caught up | Fixed |
 | [replication-77](bugs/replication-77-the-last-whole-copy-is-replaced.md) | The last whole copy of the history can be replaced | Fixed |
@@ -888,8 +889,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-634](bugs/replication-634-an-excuse-ends-too-soon.md) | A short absence of the witness keeps a site without its learner from taking over | Partly fixed |
 | [replication-660](bugs/replication-660-a-restarted-witness-waited-for-a-dead-voter.md) | With one machine left in a site, a restart of the witness stopped the ledger | Fixed |
 | [replication-900](bugs/replication-900-a-frozen-witness-vouched-for-old-disks.md) | A witness that froze while a site was down vouched for the other site's old disks | Fixed |
-| [replication-920](bugs/replication-920-three-frozen-voters-wait-for-a-dead-learner.md) | With one machine dead, freezes of three voters make the ledger wait for it | Open |
-| [replication-956](bugs/replication-956-a-site-dies-beside-a-frozen-witness.md) | The ledger waits for a site that died while the witness was frozen | Open |
+| [replication-920](bugs/replication-920-three-frozen-voters-wait-for-a-dead-learner.md) | With one machine dead, freezes of three voters make the ledger wait for it | Fixed, or ended by a vouch |
+| [replication-956](bugs/replication-956-a-site-dies-beside-a-frozen-witness.md) | The ledger waits for a site that died while the witness was frozen | Fixed, or ended by a vouch |
 | [replication-1061](bugs/replication-1061-a-voter-cut-from-its-neighbours.md) | A voter that was cut from its neighbours kept its site from taking over | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |

@@ -34,3 +34,5 @@ Site A runs throughout both of these histories, and hears nothing from site B or
 
 Every disk, memory and packet is the same from the restart on, so a ledger that resumes in the first resumes in the second, where site B's newer disks may still exist. It would then spend money twice that mounting them would have saved.
 Only a second store outside both sites could tell them apart. `site_restarts_and_the_witness_starts_empty` is the first history, and is expected to fail.
+
+[`meridian vouch`](../decisions/1060-operators-vouch-for-the-disks.md) now ends that wait without a new ledger ID: `vouch_ends_the_wait_for_the_witnesss_lost_disk`.

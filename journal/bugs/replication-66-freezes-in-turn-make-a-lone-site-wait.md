@@ -1,6 +1,6 @@
 # replication-66: Freezes in turn make a lone site wait for the dead one
 
-**Status:** Open. Nothing is lost, and the status gives the reason and the way out.
+**Status:** Fixed on bare metal and with a generation counter, by [decision 1062](../decisions/1062-a-freeze-is-no-crash-where-no-revert-is-possible.md). Elsewhere the wait cannot be avoided, and [a vouch](../decisions/1060-operators-vouch-for-the-disks.md) ends it. The rest of this file is from before that, and its expected failure is now an ordinary script.
 
 **Found by:** A model's review, in the simulator.
 

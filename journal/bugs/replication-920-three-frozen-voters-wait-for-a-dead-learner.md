@@ -1,6 +1,6 @@
 # replication-920: With one machine dead, freezes of three voters make the ledger wait for it
 
-**Status:** Open. Nothing is lost, and the status names the machine. Starting it ends the wait.
+**Status:** Fixed on bare metal and with a generation counter, by [decision 1062](../decisions/1062-a-freeze-is-no-crash-where-no-revert-is-possible.md). Elsewhere the wait cannot be avoided, and [a vouch](../decisions/1060-operators-vouch-for-the-disks.md) ends it. The rest of this file is from before that, and its expected failure is now an ordinary script.
 
 **Found by:** `killing_any_one_machine_under_load_loses_and_doubles_nothing`, once, at a load near 400 on 32 cores. A model traced it in the logs.
 

@@ -1,6 +1,6 @@
 # replication-956: The ledger waits for a site that died while the witness was frozen
 
-**Status:** Open.
+**Status:** Fixed on bare metal and with a generation counter, by [decision 1062](../decisions/1062-a-freeze-is-no-crash-where-no-revert-is-possible.md). Elsewhere the wait cannot be avoided, and [a vouch](../decisions/1060-operators-vouch-for-the-disks.md) ends it. The rest of this file is from before that, and its expected failure is now an ordinary script.
 
 **Found by:** A model that checked a record of requests at `0fbc43b2`, on real processes.
 

@@ -1,6 +1,6 @@
 # 194: A long freeze still counts as a crash
 
-**Status:** Examined, and left as it is.
+**Status:** Examined, and left as it is. [1062](1062-a-freeze-is-no-crash-where-no-revert-is-possible.md) limits it to machines that can be reverted unnoticed.
 
 ## Problem
 Two waits follow from [147](147-a-process-that-has-lost-time-begins-again.md), although no process has ended:

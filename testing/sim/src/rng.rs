@@ -25,6 +25,8 @@ pub enum Purpose {
     Faults,
     /// The gray failures of a random run.
     SlowFaults,
+    /// Which machines of a random run cannot be reverted.
+    Hosts,
     /// When operators vouch for disks in a random run, and for which.
     Vouches,
     /// How long a script or the random faults wait between two steps.

@@ -8,6 +8,7 @@ use replication::simulation::Rule;
 use crate::clock::ms;
 use crate::coverage::Coverage;
 use crate::failure::{Failure, Kind};
+use crate::nodes::{ALL, Nodes};
 use crate::rng::{Purpose, SimRng};
 use crate::schedule::{OperatorTasks, random_faults};
 use crate::scripts::Script;
@@ -91,6 +92,9 @@ impl Plan {
                         2..5 => 30_000,
                         _ => tuning.witness_bytes_max,
                     };
+                    let hosts = world.streams.of(Purpose::Hosts);
+                    let some = Nodes(hosts.nonce());
+                    world.setup.irreversible = hosts.pick(&[Nodes::default(), some, ALL]);
                     if seed % 13 < 3 {
                         world.add_object_stores();
                     }

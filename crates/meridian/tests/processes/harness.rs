@@ -17,6 +17,8 @@ use crate::berths::Berth;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_meridian");
 pub const LIGHT_LOAD: &str = "--rate 400 --accounts 1000";
+/// The file in which the nodes look for a generation counter.
+pub const VMCLOCK: &str = "vmclock";
 /// The timeout for anything that should take only a moment, so that a hang fails the test.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -82,6 +84,8 @@ impl TestDir {
         }
         command.env("TMPDIR", self.path()).env_remove("MERIDIAN_CLUSTER");
         command.env(lab::NETWORK_VARIABLE, self.berth.network().to_string());
+        // Whatever the host is, the nodes take it for a virtual machine. It has no counter until a test writes one.
+        command.env(server::VMCLOCK_VARIABLE, self.path().join(VMCLOCK));
         command.env("XDG_STATE_HOME", self.path().join("state"));
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command

@@ -367,8 +367,8 @@ fn a_lone_site_replaces_its_witness_only_once_the_other_site_is_named_as_stopped
 }
 
 /// A file that stands in for the hypervisor's device.
-fn vmclock(dir: &TestDir) -> (std::path::PathBuf, fs::File) {
-    let path = dir.path().join("vmclock");
+pub fn vmclock(dir: &TestDir, name: &str) -> (std::path::PathBuf, fs::File) {
+    let path = dir.path().join(name);
     let device = fs::File::create(&path).unwrap();
     device.write_all_at(&[&b"VCLK"[..], &[0; 21], &[1], &[0; 86]].concat(), 0).unwrap();
     (path, device)
@@ -405,7 +405,7 @@ fn a_lone_sites_ledger_resumes_after_a_power_loss_that_damages_the_witnesss_last
 #[test]
 fn a_node_and_the_witness_stop_once_the_hypervisor_calls_their_machine_a_copy() {
     let dir = start_lab(2);
-    let (path, device) = vmclock(&dir);
+    let (path, device) = vmclock(&dir, "one-machines-vmclock");
     let set = |offset, bytes: &[u8]| device.write_all_at(bytes, offset).unwrap();
     for (round, node) in [(1, "a2"), (2, "witness")] {
         let is_up = || {

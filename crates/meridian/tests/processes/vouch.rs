@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{TestDir, https_once, member, until};
+use crate::harness::{TestDir, VMCLOCK, https_once, member, until};
+use crate::losses::vmclock;
 use crate::maintenance::status_at;
 
 /// Longer than the second from which a freeze counts as a restart.
@@ -95,6 +96,39 @@ fn site_dies_while_the_witness_is_down(dir: &TestDir, how: &str) {
     lab(dir, &["kill b", "start witness"]);
 }
 
+fn site_dies_while_the_witness_is_frozen(dir: &TestDir) {
+    end(dir, "pause", "witness");
+    lab(dir, &["kill b"]);
+    sleep(FREEZE);
+    lab(dir, &["resume witness"]);
+}
+
+fn site_freezes_while_the_witness_is_dead(dir: &TestDir) {
+    end(dir, "kill", "witness");
+    freeze(dir, &["a"]);
+}
+
+fn three_voters_freeze_while_a_machine_is_dead(dir: &TestDir) {
+    end(dir, "kill", "b3");
+    freeze(dir, &["a1", "a2", "witness"]);
+}
+
+#[test]
+fn with_a_generation_counter_a_freeze_needs_no_vouch() {
+    for faults in [
+        site_dies_while_the_witness_is_frozen,
+        site_freezes_while_the_witness_is_dead,
+        three_voters_freeze_while_a_machine_is_dead,
+    ] {
+        let dir = TestDir::new();
+        vmclock(&dir, VMCLOCK);
+        lab(&dir, &["up --sample 10"]);
+        faults(&dir);
+        let paid = dir.succeed("transfer --debit 1 --credit 2 --amount 5 --cluster lab.json");
+        assert_eq!(paid["outcome"], "settled");
+    }
+}
+
 #[test]
 fn a_vouch_ends_the_wait_for_a_site_that_died_while_the_witness_rebooted() {
     check("witness", |dir| site_dies_while_the_witness_is_down(dir, "kill"));
@@ -107,20 +141,12 @@ fn a_vouch_ends_the_wait_for_a_site_that_died_while_the_witness_was_stopped() {
 
 #[test]
 fn a_vouch_ends_the_wait_for_a_site_that_died_while_the_witness_was_frozen() {
-    check("witness", |dir| {
-        end(dir, "pause", "witness");
-        lab(dir, &["kill b"]);
-        sleep(FREEZE);
-        lab(dir, &["resume witness"]);
-    });
+    check("witness", site_dies_while_the_witness_is_frozen);
 }
 
 #[test]
 fn a_vouch_ends_the_wait_for_the_witness_after_a_site_has_frozen() {
-    check("a1 a2 a3", |dir| {
-        end(dir, "kill", "witness");
-        freeze(dir, &["a"]);
-    });
+    check("a1 a2 a3", site_freezes_while_the_witness_is_dead);
 }
 
 #[test]
@@ -133,10 +159,7 @@ fn a_vouch_ends_the_wait_for_the_witness_after_a_site_has_rebooted() {
 
 #[test]
 fn a_vouch_ends_the_wait_for_a_machine_after_three_voters_have_frozen() {
-    check("a1 a2 witness", |dir| {
-        end(dir, "kill", "b3");
-        freeze(dir, &["a1", "a2", "witness"]);
-    });
+    check("a1 a2 witness", three_voters_freeze_while_a_machine_is_dead);
 }
 
 /// No node has had a leader since it started, so none takes any other change of the policy.

@@ -4,9 +4,11 @@
 //! counter that the hypervisor changes before the copy runs. The event loop reads it after its inputs and before
 //! its outputs, so no peer gets an answer to anything that only the copy has heard.
 //!
+//! A machine with that counter, or with no hypervisor, need not take a freeze for a revert.
+//!
 //! See "A process that has lost time" in docs/design/replication.md.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -23,6 +25,26 @@ const MAGIC: &[u8] = b"VCLK";
 const FLAGS_AT: u64 = 24;
 const HAS_COUNTER: u64 = 1 << 8;
 const COUNTER_AT: u64 = 104;
+
+/// Whether this machine could go back to a snapshot with its memory, and nothing would say so.
+pub(crate) fn can_be_reverted(generation: Option<&VmGeneration>) -> bool {
+    // An operator who names a device says that there is a hypervisor, even one that hides itself.
+    let is_bare_metal = std::env::var_os(VMCLOCK_VARIABLE).is_none()
+        && fs::read_to_string("/proc/cpuinfo").is_ok_and(|text| shows_bare_metal(&text));
+    let can_be_reverted = generation.is_none() && !is_bare_metal;
+    if can_be_reverted {
+        tracing::info!(
+            "this may be a virtual machine without a generation counter, so a freeze of over a second counts as a restart"
+        );
+    }
+    can_be_reverted
+}
+
+/// An x86 processor has a flag for a hypervisor. Others list no `flags`, and so prove nothing.
+fn shows_bare_metal(cpuinfo: &str) -> bool {
+    let flags = cpuinfo.lines().find_map(|line| line.strip_prefix("flags"));
+    flags.is_some_and(|flags| flags.split_whitespace().all(|flag| flag != "hypervisor"))
+}
 
 pub(crate) struct VmGeneration {
     device: File,
@@ -71,4 +93,16 @@ impl VmGeneration {
 fn read(device: &File, offset: u64) -> io::Result<u64> {
     let mut bytes = [0; 8];
     device.read_exact_at(&mut bytes, offset).map(|()| u64::from_le_bytes(bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_processor_that_could_show_a_hypervisor_and_does_not_is_bare_metal() {
+        assert!(shows_bare_metal("processor\t: 0\nflags\t\t: fpu vme vmx\nvmx flags\t: ept\n"));
+        assert!(!shows_bare_metal("processor\t: 0\nflags\t\t: fpu hypervisor lahf_lm\n"));
+        assert!(!shows_bare_metal("processor\t: 0\nFeatures\t: fp asimd\n"));
+    }
 }

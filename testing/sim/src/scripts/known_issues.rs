@@ -55,9 +55,6 @@ known_issues![
     lone_site_gets_a_machine_back_while_the_witness_is_down: ProductionRoles => "partitions settle transfers and",
     site_dies_just_after_a_learner_of_the_other_has_got_a_vote: ProductionRoles => "partitions settle transfers and",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
-    only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
-    site_dies_while_the_witness_is_frozen => "partitions settle transfers and",
-    three_voters_freeze_while_a_learner_is_dead: ProductionRoles => "partitions settle transfers and",
     site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
     link_that_flaps_briefly_costs_one_pause => "flaps have each held a transfer up",
     leader_that_stalls_twice_a_second_hands_over_within_500_ms => "a1 still leads",
@@ -98,37 +95,6 @@ fn site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms(world: &mut World) 
     let (site, sync) = (world.rng.pick(&Site::BOTH), world.rng.millis(100..=900));
     world.slow_disks(Nodes::of_site(site), sync);
     world.expect_eviction(Some(site), "to write faster", ms(200));
-}
-
-/// Each has lost time against a peer, so they all begin again. They then wait for site B, as if their
-/// disks could be old.
-fn only_site_and_the_witness_freeze_in_turn(world: &mut World) {
-    lose_site_b(world);
-    for frozen in [(A | W) - A1, A1] {
-        world.pause(frozen, ms(1500));
-        world.run(ms(1490));
-    }
-    world.wait_about_a_second();
-    world.expect_service();
-}
-
-/// They are a quorum that may have been reverted, and b3 may have the last copy of what it had committed.
-fn three_voters_freeze_while_a_learner_is_dead(world: &mut World) {
-    world.kill(B3);
-    world.wait_about_a_second();
-    world.pause(A1 | A2 | W, ms(1500));
-    world.wait(3000..=3100);
-    world.expect_reason(B1, "b3 to");
-    world.expect_service();
-}
-
-/// The witness begins again when it wakes, and then cannot tell what the dead site had committed with it.
-fn site_dies_while_the_witness_is_frozen(world: &mut World) {
-    world.pause(W, ms(1800));
-    world.wait(300..=400);
-    world.kill(B);
-    world.wait(3000..=3100);
-    world.expect_service();
 }
 
 /// It stands for any corruption that every check on one machine misses. A read asks no second machine.

@@ -2,6 +2,7 @@
 //! or a clock is wrong.
 //!
 //! No news of the reverted process's answers reaches it. `known_issues` has the same reverts without the delay.
+//! On bare metal a freeze must cause no wait. `vouches` has the same freezes on other hosts.
 
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::duplicates::{
@@ -37,6 +38,12 @@ scripts![
     lone_site_goes_back_after_the_frozen_witness_has_heard_from_it: Unwitnessed,
     lone_site_loses_power_after_the_frozen_witness_has_heard_from_it: Unwitnessed,
     site_is_frozen_while_the_witness_is_dead,
+    only_site_and_the_witness_freeze_in_turn: BareMetal,
+    site_dies_while_the_witness_is_frozen: BareMetal,
+    three_voters_freeze_while_a_learner_is_dead: ProductionRoles & BareMetal,
+    site_on_bare_metal_is_frozen_while_the_witness_is_dead: BareMetal,
+    site_goes_back_to_before_a_witness_on_bare_metal_froze: BareMetal,
+    lone_site_loses_power_while_a_witness_on_bare_metal_is_frozen: BareMetal,
     short_stalls_during_a_cut_do_not_add_up,
     wrong_clock_keeps_no_node_from_rejoining,
     wrong_clock_at_the_witness_makes_nobody_begin_again,
@@ -148,7 +155,7 @@ fn incarnations(world: &World, nodes: Nodes) -> Vec<u64> {
     (nodes & world.running()).iter().map(|node| world.replicator(node).incarnation()).collect()
 }
 
-fn freeze(world: &mut World, nodes: Nodes, millis: u64) {
+pub(super) fn freeze(world: &mut World, nodes: Nodes, millis: u64) {
     world.pause(nodes, ms(millis));
     world.run(ms(millis));
 }
@@ -355,6 +362,70 @@ fn site_is_frozen_while_the_witness_is_dead(world: &mut World) {
     world.expect_reason(B1, "the witness's own disk");
     world.swap_disk(W.id(), BadDisk::Earlier(world.machine(W.id()).volumes.len() - 1));
     world.start(W);
+    world.expect_service();
+}
+
+fn only_site_and_the_witness_freeze_in_turn(world: &mut World) {
+    freeze_the_only_site_and_the_witness_in_turn(world);
+    world.expect_service();
+}
+
+pub(super) fn freeze_the_only_site_and_the_witness_in_turn(world: &mut World) {
+    lose_site_b(world);
+    for frozen in [(A | W) - A1, A1] {
+        world.pause(frozen, ms(1500));
+        world.run(ms(1490));
+    }
+    world.wait_about_a_second();
+}
+
+fn site_dies_while_the_witness_is_frozen(world: &mut World) {
+    world.pause(W, ms(1800));
+    world.wait(300..=400);
+    world.kill(if world.origin.1.is_multiple_of(2) { B } else { A });
+    world.wait(3000..=3100);
+    world.expect_service();
+}
+
+fn three_voters_freeze_while_a_learner_is_dead(world: &mut World) {
+    world.kill(B3);
+    world.wait_about_a_second();
+    world.pause(A1 | A2 | W, ms(1500));
+    world.wait(3000..=3100);
+    world.expect_service();
+}
+
+fn site_on_bare_metal_is_frozen_while_the_witness_is_dead(world: &mut World) {
+    world.kill(W);
+    freeze(world, A, 1500);
+    world.expect_service();
+}
+
+/// The witness has forgotten nothing, and must have missed nothing either. The invariants fail if site A has settled a
+/// transfer by contact with site B, because it then resumes on disks without it.
+fn site_goes_back_to_before_a_witness_on_bare_metal_froze(world: &mut World) {
+    lose_site_b(world);
+    world.stop_load();
+    world.wait(300..=400);
+    world.pause(W, ms(4000));
+    world.cut(W, DATA);
+    world.back_up();
+    world.start(B);
+    world.wait_about_a_second();
+    try_to_pay(world, A1);
+    world.kill(B);
+    put_site_a_back(world);
+    world.run(ms(3000));
+    world.reconnect(W, DATA);
+    world.start(A);
+    world.expect_service();
+}
+
+fn lone_site_loses_power_while_a_witness_on_bare_metal_is_frozen(world: &mut World) {
+    lose_site_b(world);
+    world.pause(W, ms(2000));
+    world.restart(A);
+    world.run(ms(2000));
     world.expect_service();
 }
 

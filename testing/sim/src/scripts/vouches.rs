@@ -6,6 +6,7 @@
 use super::damage::mount_volumes;
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::helpers::P0;
+use super::lost_time::{freeze, freeze_the_only_site_and_the_witness_in_turn};
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::check;
@@ -63,11 +64,6 @@ fn either_site(world: &World) -> Nodes {
     if world.origin.1.is_multiple_of(2) { A } else { B }
 }
 
-fn freeze(world: &mut World, nodes: Nodes) {
-    world.pause(nodes, ms(1500));
-    world.run(ms(1500));
-}
-
 fn lose_a_site_and_start_the_witness(world: &mut World) {
     world.wait_about_a_second();
     world.kill(either_site(world));
@@ -100,7 +96,7 @@ fn vouch_ends_the_wait_for_the_witness_after_a_site_has_frozen(world: &mut World
     let site = either_site(world);
     world.kill(W);
     world.wait_about_a_second();
-    freeze(world, site);
+    freeze(world, site, 1500);
     expect_a_wait_until_vouched_for(world, site);
 }
 
@@ -116,7 +112,7 @@ fn vouch_ends_the_wait_for_the_witness_after_a_site_has_rebooted(world: &mut Wor
 fn vouch_ends_the_wait_for_a_machine_after_three_voters_have_frozen(world: &mut World) {
     world.kill(B3);
     world.wait_about_a_second();
-    freeze(world, A1 | A2 | W);
+    freeze(world, A1 | A2 | W, 1500);
     expect_a_wait_until_vouched_for(world, A1 | A2 | W);
 }
 
@@ -139,12 +135,7 @@ fn vouch_ends_the_wait_of_a_lone_site_that_has_restarted_with_the_witness(world:
 
 /// Each has lost time against a peer, so they all begin again.
 fn vouch_ends_the_wait_of_a_lone_site_whose_machines_froze_in_turn(world: &mut World) {
-    lose_site_b(world);
-    for frozen in [(A | W) - A1, A1] {
-        world.pause(frozen, ms(1500));
-        world.run(ms(1490));
-    }
-    world.wait_about_a_second();
+    freeze_the_only_site_and_the_witness_in_turn(world);
     world.expect_reason(A1, "`meridian vouch ");
     world.vouch(ALL);
     world.expect_service();

@@ -4,6 +4,9 @@
 //! In both cases its peers have run for longer than it has. So each packet says how long its sender has
 //! run, and a process that has fallen behind begins again, as if it had crashed.
 //!
+//! That costs availability, because a crashed node may have to wait for absent ones. So a process whose machine
+//! cannot be reverted unnoticed takes a freeze for what it is, and goes on as after a cut.
+//!
 //! A wrong clock can only cause a needless restart recovery, or fail to cause one. So that it cannot
 //! cause them for ever, a clock that is ahead again and again is ignored until it has kept in step for a while.
 //!
