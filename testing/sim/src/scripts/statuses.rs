@@ -30,12 +30,14 @@ fn status_does_not_blame_an_overload_for_absent_nodes(world: &mut World) {
     world.kill(W);
     world.wait_about_a_second();
     world.kill(B);
+    world.wait_about_a_second();
+    world.start(B);
     for _ in 0..30 {
         world.wait(200..=210);
         let lines = status_at(world, A1).waiting_for;
         check!(lines.iter().all(|line| !line.contains("overload")), "the status says {lines:?}");
     }
-    world.expect_reason(A1, "b1, b2, witness to come back");
+    world.expect_reason(A1, "witness to report");
 }
 
 /// An operator who waits until every node is ready may then stop either site.

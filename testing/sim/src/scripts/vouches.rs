@@ -4,7 +4,7 @@
 //! ledger waits for, and it must go on waiting.
 
 use super::damage::mount_volumes;
-use super::degraded::{cut_off_site_b, lose_site_b};
+use super::degraded::lose_site_b;
 use super::helpers::P0;
 use super::lost_time::{freeze, freeze_the_only_site_and_the_witness_in_turn};
 use super::scripts;
@@ -202,8 +202,12 @@ fn vouch_does_not_outlive_a_freeze(world: &mut World) {
 }
 
 fn vouch_does_not_override_a_held_grant(world: &mut World) {
-    cut_off_site_b(world);
-    world.pay_until_settled(A1);
+    world.cut(A, B);
+    world.reach("the grant is on the witness's disk", |world| world.holder().is_some());
+    // Once site A has used the grant, the witness's position keeps site B waiting too.
+    if world.origin.1.is_multiple_of(2) {
+        world.pay_until_settled(A1);
+    }
     world.kill(ALL);
     world.start(B | W);
     expect_a_vouch_to_be_in_vain(world);
