@@ -31,7 +31,9 @@ scripts![
     vouch_does_not_outlive_a_freeze,
     vouch_does_not_override_a_held_grant,
     vouch_does_not_override_a_commit_that_a_replica_has_heard_of: ProductionRoles,
-    vouch_does_not_override_a_commit_that_the_witness_has_stored,
+    vouch_does_not_override_a_commit_that_the_witness_has_stored: FullWitness,
+    false_vouch_loses_nothing_whose_entry_the_witness_has,
+    vouch_does_not_override_a_commit_that_only_the_witness_has_heard_of: ProductionRoles,
     vouch_does_not_cover_an_empty_disk,
     vouch_does_not_stand_in_for_the_witness_of_a_lone_site,
     false_vouch_loses_nothing_that_a_running_replica_has: ProductionRoles,
@@ -229,7 +231,8 @@ fn vouch_does_not_override_a_commit_that_a_replica_has_heard_of(world: &mut Worl
     mount_volumes(world, old);
 }
 
-fn vouch_does_not_override_a_commit_that_the_witness_has_stored(world: &mut World) {
+/// Returns the nodes whose disks are old.
+fn restart_the_witness_and_put_the_only_site_back(world: &mut World) -> Nodes {
     lose_site_b(world);
     world.stop_load();
     world.wait(300..=320);
@@ -240,7 +243,43 @@ fn vouch_does_not_override_a_commit_that_the_witness_has_stored(world: &mut Worl
     let old = A & world.setup.nodes;
     old.iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
     world.start(A | W);
+    old
+}
+
+fn vouch_does_not_override_a_commit_that_the_witness_has_stored(world: &mut World) {
+    let old = restart_the_witness_and_put_the_only_site_back(world);
     expect_a_vouch_to_be_in_vain(world);
+    mount_volumes(world, old);
+}
+
+/// The invariants fail unless site A pulls the transfer before it serves.
+fn false_vouch_loses_nothing_whose_entry_the_witness_has(world: &mut World) {
+    restart_the_witness_and_put_the_only_site_back(world);
+    expect_a_wait_until_vouched_for(world, A | W);
+}
+
+/// Site A and the witness go back to when that site served alone. b1 tells the witness of later commits, and dies.
+fn vouch_does_not_override_a_commit_that_only_the_witness_has_heard_of(world: &mut World) {
+    lose_site_b(world);
+    world.stop_load();
+    world.wait(300..=320);
+    world.back_up();
+    world.start(B);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.pay_until_settled(A1);
+    world.kill(ALL);
+    let old = (A | W) & world.setup.nodes;
+    old.iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
+    world.start(B1 | B2 | W);
+    world
+        .reach("the witness has heard from b1", |world| world.replicator(W.id()).is_alive(B1.id()));
+    world.wait(50..=60);
+    world.kill(B);
+    world.wait(200..=210);
+    world.start(A);
+    world.wait_about_a_second();
+    world.vouch(ALL);
+    world.expect_refusal_at(A);
     mount_volumes(world, old);
 }
 

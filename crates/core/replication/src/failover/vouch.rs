@@ -50,7 +50,8 @@ fn is_credible(cluster: &ClusterView, node: NodeId) -> bool {
             .newest_status(group)
             .is_some_and(|newest| lost_disks(cluster, group, newest).has(node));
         // A site commits alone on two of its replicas, so any two have all that it has committed.
-        let is_holder_away = cluster.grant().holder().is_some_and(|holder| {
+        let holders = [cluster.grant().holder(), cluster.witness_report(group).holder];
+        let is_holder_away = holders.into_iter().flatten().any(|holder| {
             (cluster.group_config(group).site(holder) & cluster.peers.alive()).len() < 2
         });
         !is_damaged && !is_lost && !is_holder_away
