@@ -65,6 +65,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1021 A lone site commits only with the witness](decisions/1021-a-lone-site-commits-only-with-the-witness.md)
 - [1060 Two operators may vouch for a machine's disk](decisions/1060-operators-vouch-for-the-disks.md)
 - [1062 A freeze is no crash where no revert is possible](decisions/1062-a-freeze-is-no-crash-where-no-revert-is-possible.md)
+- [1063 Wide quorums hold from every start](decisions/1063-wide-quorums-from-every-start.md)
 
 ### Transfers and reads
 

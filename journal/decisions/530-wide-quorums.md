@@ -1,6 +1,6 @@
 # 530: Every commit and every election needs a wide quorum
 
-**Status:** Current. It overturns [decision 341](341-a-larger-quorum-does-not-stop-a-clone.md).
+**Status:** Current. It overturns [decision 341](341-a-larger-quorum-does-not-stop-a-clone.md). Since [1063](1063-wide-quorums-from-every-start.md) they hold under any rules.
 
 ## Problem
 Two of Raft's majorities may share one machine. If that is reverted with its memory and loses no time, nothing can notice, and a commit is lost:

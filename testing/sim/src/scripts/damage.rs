@@ -24,9 +24,9 @@ use crate::nodes::*;
 use crate::world::World;
 
 scripts![
-    last_copies_are_beside_damaged_checkpoints_of_different_partitions: BareAtFirst & Unwitnessed,
-    last_copies_both_follow_a_damaged_checkpoint: BareAtFirst & Unwitnessed,
-    last_copies_wait_for_the_only_intact_checkpoint: BareAtFirst & Unwitnessed,
+    last_copies_are_beside_damaged_checkpoints_of_different_partitions: FullWitness,
+    last_copies_both_follow_a_damaged_checkpoint: FullWitness,
+    last_copies_wait_for_the_only_intact_checkpoint: FullWitness,
     log_outlives_a_restart_so_that_an_older_checkpoint_can_replace_its_own,
     every_voter_has_a_damaged_checkpoint,
     leader_with_a_damaged_entry_does_not_hold_up_the_others,
@@ -60,7 +60,7 @@ scripts![
     emptied_voter_has_half_caught_up_when_the_power_fails_and_the_other_two_lose_their_disks: ProductionRoles & BareMajorities,
     old_and_damaged_disk_fetches_a_checkpoint_while_the_other_two_are_empty: BareMajorities,
     old_and_damaged_disk_loses_its_power_after_it_has_fetched_a_checkpoint: BareMajorities,
-    last_copy_is_beside_a_damaged_end: BareAtFirst & Unwitnessed,
+    last_copy_is_beside_a_damaged_end: FullWitness,
     two_voters_with_damaged_ends_catch_up_from_the_third,
     recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted,
     recovery_gives_up_the_log_of_a_partition_whose_files_are_missing,
@@ -762,7 +762,6 @@ fn settle_on_two_voters_and_lose_power(world: &mut World) {
     super::degraded::lose_site_b(world);
     world.quiesce_among_the_running();
     world.kill(A3);
-    world.hold(|packet| raft(packet, ALL, W));
     world.pay_until_settled(A1);
     world.kill(ALL);
     world.repair_links();

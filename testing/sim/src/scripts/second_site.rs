@@ -25,9 +25,9 @@ scripts![
     site_that_lags_now_and_then_votes_again,
     grant_goes_to_the_site_that_the_witness_hears_well,
     site_a_wins_a_cut_although_it_is_busier: ProductionRoles,
-    lone_site_keeps_its_leader_while_the_witness_is_down: ProductionRoles & BareAtFirst & Unwitnessed,
+    lone_site_keeps_its_leader_while_the_witness_is_down: ProductionRoles & BareMajorities & Unwitnessed,
     handover_on_slow_disks_takes_one_election: ProductionRoles,
-    witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters: ProductionRoles & BareAtFirst,
+    witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters: ProductionRoles & BareMajorities,
 ];
 
 fn expect_no_grant(world: &mut World, fault: &str) {
