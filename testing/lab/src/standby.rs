@@ -1,7 +1,7 @@
 //! A lab's standby, which is a lab of its own in the directory `standby`.
 //!
 //! Its site a follows the ledger through the ledger's relay, where the whole far region counts as the one
-//! machine [`Machine::STANDBY`]. Its other machines start when it is promoted. From then on it is an ordinary lab.
+//! machine `Machine::STANDBY`. Its other machines start when it is promoted. From then on it is an ordinary lab.
 
 use std::time::Duration;
 

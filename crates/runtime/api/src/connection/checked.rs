@@ -1,4 +1,4 @@
-//! An HTTP request that has a [checksum](wire::checksum), and its response, which then gets one too.
+//! An HTTP request that has a [checksum], and its response, which then gets one too.
 
 use axum::body::to_bytes;
 use axum::http::header::CONTENT_TYPE;
