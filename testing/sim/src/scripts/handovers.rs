@@ -264,8 +264,9 @@ fn lone_site_replaces_a_dead_witness(world: &mut World) {
 
 /// b1 leads as the link is cut, and goes on logging for a moment.
 fn heir_has_entries_of_a_deposed_leader(world: &mut World) {
-    world.campaign(B1, P0);
+    world.drain(A);
     world.reach("b1 leads", |world| world.leader(P0) == Some(B1.id()));
+    world.clear_maintenance();
     world.wait(30..=40);
     world.cut(A, B);
     world.pay(B1);
