@@ -63,6 +63,10 @@ struct Args {
     /// Remove the wide quorums as well, so that any majority of the voters commits and elects
     #[arg(long)]
     bare_majorities: bool,
+    // The same goes for this. See journal/decisions/1021-a-lone-site-commits-only-with-the-witness.md.
+    /// Let a lone site commit without the witness as well
+    #[arg(long, requires = "script")]
+    unwitnessed: bool,
     // This replays a failure of `scripts_for_bare_majorities_are_safe_with_wide_quorums`. It is off because it excuses
     // a script's waits. There is no gain to measure. See journal/decisions/530-wide-quorums.md.
     /// Keep the wide quorums even if the script asks for bare majorities, and follow it as far as it gets
@@ -148,6 +152,7 @@ fn run(args: &Args) -> Report {
         production_roles: args.production_roles,
         payments: args.payments,
         bare_majorities: args.bare_majorities,
+        unwitnessed: args.unwitnessed,
         wide_quorums: args.wide_quorums,
         ..Plan::default()
     };

@@ -28,6 +28,8 @@ pub struct Plan {
     pub removed: Option<Rule>,
     /// Whether to switch the wide quorums off as well, which can hide the absence of another rule.
     pub bare_majorities: bool,
+    /// Whether a lone site commits without the witness, which can hide that too. The witness then keeps no entries.
+    pub unwitnessed: bool,
     /// Whether a script that asks for bare majorities, or for commits without the witness, gets every rule all the same. If it then waits or misses its
     /// situation, the run goes on to the final checks.
     pub wide_quorums: bool,
@@ -69,8 +71,11 @@ impl Plan {
         setup.tuning.replication.removed = self.removed;
         setup.tuning.replication.bare_majorities = self.bare_majorities
             || !self.wide_quorums && self.script.is_some_and(Script::needs_bare_majorities);
-        setup.tuning.replication.unwitnessed_commits =
-            !self.wide_quorums && self.script.is_some_and(Script::needs_unwitnessed_commits);
+        if self.unwitnessed {
+            setup.tuning.replication.witness_bytes_max = 0;
+        }
+        setup.tuning.replication.unwitnessed_commits = self.unwitnessed
+            || !self.wide_quorums && self.script.is_some_and(Script::needs_unwitnessed_commits);
         let mut world = World::new(setup, seed, &mut trace);
         say!(world, Events, "{:?}", world.setup);
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
@@ -137,9 +142,10 @@ impl Plan {
         let roles = if self.production_roles { " --production-roles" } else { "" };
         let payments = if self.payments { " --payments" } else { "" };
         let bare = if self.bare_majorities { " --bare-majorities" } else { "" };
+        let unwitnessed = if self.unwitnessed { " --unwitnessed" } else { "" };
         let wide = if self.wide_quorums { " --wide-quorums" } else { "" };
         format!(
-            "meridian-sim --seed {seed}{}{bare}{wide}{roles}{payments}",
+            "meridian-sim --seed {seed}{}{bare}{unwitnessed}{wide}{roles}{payments}",
             script.chain(removed).chain(machines).collect::<String>()
         )
     }

@@ -16,15 +16,15 @@ use crate::nodes::*;
 use crate::world::World;
 
 scripts![
-    site_gets_back_its_disks_from_when_it_served_alone,
-    site_gets_back_its_old_disks_as_the_witness_restarts,
-    site_gets_back_its_old_disks_while_the_other_site_holds_the_grant,
-    site_gets_back_its_old_disks_as_it_is_given_the_grant_again,
+    site_gets_back_its_disks_from_when_it_served_alone: Unwitnessed,
+    site_gets_back_its_old_disks_as_the_witness_restarts: Unwitnessed,
+    site_gets_back_its_old_disks_while_the_other_site_holds_the_grant: Unwitnessed,
+    site_gets_back_its_old_disks_as_it_is_given_the_grant_again: Unwitnessed,
     site_gets_back_its_disks_from_a_recovery_with_a_new_witness,
     site_gets_back_those_disks_and_then_loses_the_witness,
     site_gets_back_those_disks_and_reaches_nobody,
     site_gets_back_its_old_disks_and_the_witness_has_missed_the_release: Unwitnessed,
-    site_gets_back_its_old_disks_and_the_witness_an_empty_one,
+    site_gets_back_its_old_disks_and_the_witness_an_empty_one: Unwitnessed,
     site_gets_back_its_old_disks_and_reaches_the_witness_first: Unwitnessed,
     site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since: Unwitnessed,
     site_gets_back_its_old_disks_and_meets_only_an_empty_machine_of_the_other: Unwitnessed,
