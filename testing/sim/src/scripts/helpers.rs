@@ -250,6 +250,12 @@ impl World<'_> {
             "{settling} partitions settle transfers, and only {partitions} may"
         );
         if settling.min(reading) < partitions {
+            for call in probes.iter().flat_map(|(_, calls)| *calls) {
+                if !self.is_answered(call) {
+                    let reply = self.clients.reply(call).cloned();
+                    say!(self, Events, "the probe {call:?} has the reply {reply:?}");
+                }
+            }
             self.describe();
             fail!(
                 Stuck,

@@ -34,9 +34,9 @@ scripts![
     sealed_volume_that_returns_later_takes_nothing_back,
     sealed_volume_that_the_plan_was_not_made_from_is_not_converted,
     survivor_on_an_empty_directory_does_not_rejoin_the_old_ledger,
-    killed_recovery_neither_revokes_nor_hides_a_later_grant,
+    killed_recovery_neither_revokes_nor_hides_a_later_grant: FullWitness,
     sealed_machine_is_replaced_like_a_dead_one,
-    loss_is_still_stated_when_a_second_recovery_follows_a_killed_one,
+    loss_is_still_stated_when_a_second_recovery_follows_a_killed_one: FullWitness,
     ledger_that_lost_its_new_witness_before_it_served_can_be_recovered_again,
     site_that_was_given_up_does_not_resume_with_a_second_witness,
 ];

@@ -25,10 +25,10 @@ use crate::world::World;
 scripts![
     recovery_does_not_reopen_an_epoch_that_a_log_skipped,
     replica_that_lags_behind_a_leader_with_a_slow_clock_states_a_true_time,
-    recovery_does_not_execute_the_epochs_after_its_cut,
-    recovery_drops_a_lost_credit_from_every_replica,
+    recovery_does_not_execute_the_epochs_after_its_cut: FullWitness,
+    recovery_drops_a_lost_credit_from_every_replica: FullWitness,
     recovery_does_not_execute_an_epoch_that_another_log_has_on_one_disk,
-    later_recoveries_keep_the_first_cut,
+    later_recoveries_keep_the_first_cut: FullWitness,
     recovery_drops_the_receipts_of_entries_that_another_log_has_lost: RotatingRoles & FullWitness,
     recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up: RotatingRoles & FullWitness,
     recovery_asks_about_a_request_that_only_one_log_has_executed: RotatingRoles & FullWitness,
