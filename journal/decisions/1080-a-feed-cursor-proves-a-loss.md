@@ -22,12 +22,14 @@ So a member can only guess, once for each call. But we found three ways in which
 | A cursor of an earlier ledger is exchanged for one of the present ledger with each page. A scan that had no room left skipped the check of `complete_through`, so a lost cut-off could be carried over | That scan checks it too |
 | A damaged replica gives a wrong posting, and two sound ones refuse the place that follows from it within the same page | Only the places in the cursor itself count |
 
-A member who is given the key can still stop the ledger. So can a cursor from a copy of the disks that was run under the same ID, which is a second history.
+A member who is given the key can still stop the ledger. So can a cursor from a copy of the disks that was run under the same ID, which is a second history. And so can one that has passed a wrong posting
+from a damaged replica, whose checksums all fitted: the member has then booked something that the ledger lacks.
 
 The follower is answered `retry`, and not `cursor_lost`. It then keeps its proof, so the answer need not wait until the finding is on a disk.
 
 ## Does the proof come in time?
 Not by itself. Payers and followers retry alike, and the first transfer needs one commit, while the proof needs two barriers.
+On real processes, with a payer that tried every 20 ms and a follower every 100 ms, the ledger stopped in 6 of 6 runs, and had spent the money again in all 6. With the wait below it had in none of 6.
 So after a full stop the gateways serve only feeds for a second. Our clients back off for at most 100 ms. The bound is then: **no call is answered from the earlier disks if a member that has read a lost posting reaches any node within that second.**
 A follower that comes later stops the ledger then. A member that has read none of the lost postings has no proof, and nor has a cursor of an earlier release, until its next page.
 
@@ -44,3 +46,5 @@ An empty standby's report ends the wait, half a second later, so that its other 
 ## Tests
 The simulator's checks forbid a lost commit, so its scripts make the evidence up. Every other run fails if any node stops, and their readers send cursors of earlier ledgers to lagging replicas.
 The other scripts run without the second, which would let a script that expects a refusal pass for the wrong reason. Half of the random runs have it.
+
+The first test on real processes found that `recover` said "nothing to recover" of a stopped ledger. It had believed the witness, which is never told of a loss and saw every leader. A leader now reports that its node refuses calls.

@@ -62,6 +62,8 @@ func startNode(file, name string) (kill func()) {
 	log := must(os.OpenFile(beside(file, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644))
 	defer log.Close()
 	command := exec.Command(*program, nodeCommand(file, name)...)
+	// As in a lab, the host need not run a time daemon.
+	command.Env = append(os.Environ(), "MERIDIAN_CLOCK_SYNCHRONIZED=/")
 	command.Stderr, command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	check(command.Start())
 	return func() {
