@@ -9,7 +9,7 @@
 //!
 //! The archives are compared, and not the epochs, which go on even while nobody is served.
 
-use ledger::{ArchiveOffset, PartitionId};
+use ledger::{ArchiveOffset, Epoch, PartitionId};
 use service::{Mode, StandbyReport, StandbyStop, Status};
 
 use crate::Time;
@@ -86,18 +86,33 @@ impl Resumption {
         self.first_to_stop.take_if(|_| !has_standby);
     }
 
-    /// Returns whether the reports prove a loss.
+    /// Returns whether the reports prove a loss. `own` has the epoch and the archive's end of each replica here.
     ///
     /// A standby that is ahead proves nothing yet, since the ledger may still be replaying its logs. The proof is a
-    /// later cut that does not continue the standby's. One damaged machine could say so too, and must not stop a ledger
-    /// that serves. So it takes two, or one for which the ledger is waiting anyway.
-    pub fn hear_standby(&mut self, report: &StandbyReport, now: Time) -> bool {
+    /// replica that has passed the standby's epoch with fewer records, or a later cut that does not continue the
+    /// standby's. One damaged machine could claim the latter too, and must not stop a ledger that serves. So that takes
+    /// two, or one for which the ledger is waiting anyway.
+    pub fn hear_standby(
+        &mut self,
+        report: &StandbyReport,
+        mut own: impl Iterator<Item = (PartitionId, Epoch, ArchiveOffset)>,
+        now: Time,
+    ) -> bool {
         self.standby_heard_at.get_or_insert(now);
         let partitions = report.position.iter().flat_map(|position| &position.partitions);
         for (end, reported) in self.standby_ends.iter_mut().zip(partitions) {
             *end = reported.archive_end.max(*end);
         }
-        if report.stopped != Some(StandbyStop::OtherHistory) {
+        // A machine without a cut has nothing that the ledger could have lost.
+        let Some(position) = &report.position else { return false };
+        let has_passed_with_less =
+            |(partition, epoch, end): (PartitionId, Epoch, ArchiveOffset)| {
+                let theirs = position.partitions.get(partition.index());
+                epoch > position.epoch && theirs.is_some_and(|theirs| theirs.archive_end > end)
+            };
+        if !self.has_resumed && own.any(has_passed_with_less) {
+            return true;
+        } else if report.stopped != Some(StandbyStop::OtherHistory) {
             self.first_to_stop.take_if(|first| *first == report.machine);
             return false;
         }

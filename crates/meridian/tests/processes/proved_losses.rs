@@ -1,6 +1,7 @@
 //! Every disk goes back to an earlier copy, which the nodes cannot see. Evidence from outside must then stop the ledger.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -132,6 +133,38 @@ fn a_sound_ledger_waits_for_its_standby_only_after_a_full_stop_and_until_that_is
     lab(&dir, &["kill all", "start all"]);
     expect_a_stop(&dir, "the standby to say what it has");
     dir.succeed("standby remove --cluster lab.json");
+    assert_eq!(pay(&dir, 2, [1, 2], 1)["outcome"], "settled");
+}
+
+#[test]
+fn a_record_that_has_rotted_on_every_replica_makes_the_standby_wait_and_stops_no_ledger() {
+    let dir = start_lab_with_a_standby();
+    lab(&dir, &["kill standby"]);
+    assert_eq!(pay(&dir, 1, [1, 2], 1)["outcome"], "settled");
+    let segment = |node: &config::Node| node.data.join("archive/0/000000000000.segment");
+    let len = |node| fs::metadata(segment(node)).map_or(0, |file| file.len());
+    // Each cut-off adds an audit entry to partition 0.
+    let cluster = dir.cluster();
+    for _ in 0..3 {
+        dir.succeed("cutoff take --cluster lab.json");
+    }
+    dir.succeed("verify --cluster lab.json --wait 60");
+    let at = cluster.data_nodes().map(len).min().unwrap() - 3;
+    for node in cluster.data_nodes() {
+        let file = fs::File::options().read(true).write(true).open(segment(node)).unwrap();
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, at).unwrap();
+        file.write_all_at(&[!byte[0]], at).unwrap();
+    }
+    lab(&dir, &["start standby"]);
+    let standby = dir.lab().standby().unwrap();
+    let waits = |name| {
+        fs::read_to_string(standby.log_file(name)).unwrap().contains("no node has a sound record")
+    };
+    until(|| {
+        assert!(!ask(&dir, "status").to_string().contains("LOST"), "the ledger has stopped");
+        ["a1", "a2", "a3"].into_iter().all(waits)
+    });
     assert_eq!(pay(&dir, 2, [1, 2], 1)["outcome"], "settled");
 }
 

@@ -25,6 +25,7 @@ scripts![
     ledger_resumes_after_a_full_stop_only_once_its_standby_has_reported,
     operators_who_vouch_for_every_disk_end_the_wait_for_a_silent_standby,
     standby_that_has_more_keeps_the_ledger_from_resuming_and_then_stops_it,
+    ledger_that_passes_the_standbys_epoch_with_fewer_records_stops,
     ledger_that_serves_stops_only_once_two_of_the_standbys_machines_see_another_history,
     standby_that_has_more_of_one_partition_keeps_every_machine_waiting: SixMachines,
 ];
@@ -129,7 +130,11 @@ fn node_that_restarts_alone_does_not_wait_for_followers_or_the_standby(world: &m
 
 /// Every data node hears of a standby that has all the ledger's records, and `more` bytes of the last partition's.
 fn report(world: &mut World, machine: &str, more: u64, stopped: Option<StandbyStop>) {
-    world.has_made_up_a_loss |= stopped.is_some();
+    let position = position(world, more);
+    tell_every_data_node(world, machine, Some(position), stopped);
+}
+
+fn position(world: &World, more: u64) -> StandbyPosition {
     let position = |partition| {
         let archive_end = world.invariants.reference(partition).ledger().archive_end();
         let (archive_digest, digest) = Default::default();
@@ -139,7 +144,16 @@ fn report(world: &mut World, machine: &str, more: u64, stopped: Option<StandbySt
     let last = &mut partitions.last_mut().expect("there is a partition").archive_end;
     *last = ArchiveOffset(last.0 + more);
     let ledger = world.invariants.reference(P0).ledger();
-    let position = Some(StandbyPosition { epoch: ledger.epoch(), time: ledger.time(), partitions });
+    StandbyPosition { epoch: ledger.epoch(), time: ledger.time(), partitions }
+}
+
+fn tell_every_data_node(
+    world: &mut World,
+    machine: &str,
+    position: Option<StandbyPosition>,
+    stopped: Option<StandbyStop>,
+) {
+    world.has_made_up_a_loss |= stopped.is_some();
     let ((standby, saved_policy), machine) = (Default::default(), machine.to_owned());
     let report = StandbyReport { standby, machine, position, stopped, saved_policy, expires: None };
     for node in data_nodes(world).iter() {
@@ -192,8 +206,20 @@ fn ledger_that_serves_stops_only_once_two_of_the_standbys_machines_see_another_h
         report(world, "a1", 1, Some(StandbyStop::OtherHistory));
         report(world, "a2", 0, Some(StandbyStop::Unsound));
     }
+    for machine in ["b1", "b2"] {
+        tell_every_data_node(world, machine, None, Some(StandbyStop::OtherHistory));
+    }
     world.expect_service();
     world.stop_load();
     report(world, "a3", 0, Some(StandbyStop::OtherHistory));
+    expect_a_stop_until_a_recovery(world, "promote the standby");
+}
+
+/// The standby's own cuts move the epochs on. It cannot check them, since its copy would first have to be audited.
+fn ledger_that_passes_the_standbys_epoch_with_fewer_records_stops(world: &mut World) {
+    restart_beside_a_silent_standby(world);
+    let mut position = position(world, 1);
+    (position.epoch, world.has_made_up_a_loss) = (position.epoch.previous(), true);
+    tell_every_data_node(world, "a1", Some(position), None);
     expect_a_stop_until_a_recovery(world, "promote the standby");
 }

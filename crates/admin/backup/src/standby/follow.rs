@@ -23,6 +23,8 @@ use crate::source::{OtherHistory, Source};
 
 /// The time from the start of one round to that of the next, unless a round takes longer.
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+/// The reason for a wait can change while it lasts.
+const WARN_EVERY: Duration = Duration::from_secs(10);
 /// A failed check is made this many times, each with other replicas, before the machine stops.
 const CHECKS_MAX: usize = 3;
 /// An archive that this machine had before its first cut may end in records that the ledger never showed to
@@ -140,7 +142,7 @@ impl Follower {
     ) -> Result<Infallible> {
         let archives = books.archives.clone();
         let mut indexing = Some(scope.spawn(move || maintain_indexes(&archives, is_over)));
-        let (mut imaging, mut is_waiting) = (None, false);
+        let (mut imaging, mut warned_at) = (None, None::<Instant>);
         // Records that were fetched before a restart need not cross the link again.
         let is_first_try = self.failed_checks == 0;
         let own_end = |archive: &StandbyArchive| archive.end().0.saturating_sub(DOUBTFUL_LEN);
@@ -159,7 +161,7 @@ impl Follower {
                     Ok(()) => {
                         books.cut.iter().for_each(|cut| self.machine.note_position(cut.position()));
                         self.failed_checks = 0;
-                        if std::mem::take(&mut is_waiting) {
+                        if warned_at.take().is_some() {
                             tracing::info!("following the ledger again");
                         }
                         if imaging.is_none() && books.needs_images() {
@@ -170,7 +172,8 @@ impl Follower {
                         }
                     }
                     Err(error) if !is_passing(&error) => return Err(error),
-                    Err(error) if !std::mem::replace(&mut is_waiting, true) => {
+                    Err(error) if warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY) => {
+                        warned_at = Some(Instant::now());
                         tracing::warn!("waiting for the ledger: {error:#}");
                     }
                     Err(_) => {}
@@ -203,14 +206,25 @@ impl Sources {
         let archives = books.archives.clone();
         let sources = self.partitions.iter_mut().zip(ids).map(|(source, id)| {
             let (archive, own_end) = (&archives[id.index()], own_ends[id.index()]);
+            let cut_end = books.cut.as_ref().map(|Cut(parts)| parts[id.index()].archive_end());
             move |from: ArchiveOffset, to: ArchiveOffset| {
                 let own =
                     (from < own_end).then(|| archive.read(from, to.min(own_end))).transpose()?;
-                own.filter(|batch| batch.end() > from)
-                    .map_or_else(|| source.records(id, from, to), Ok)
+                let fetch = || match source.records(id, from, to) {
+                    // The stored cut can end within a record of another history. Any later offset follows a sound
+                    // record of the ledger's own, so its archives are merely damaged, which must not stop it.
+                    Err(error) if error.is::<OtherHistory>() && Some(from) != cut_end => bail!(
+                        "no node has a sound record of partition {} at byte {}; run `meridian verify`",
+                        id.0,
+                        from.0
+                    ),
+                    fetched => fetched,
+                };
+                own.filter(|batch| batch.end() > from).map_or_else(fetch, Ok)
             }
         });
-        books.advance(cut, sources)
+        let sources = Vec::from_iter(sources);
+        books.advance(cut, sources.into_iter())
     }
 }
 

@@ -17,7 +17,9 @@ impl ExecutionStage {
     }
 
     pub(super) fn hear_standby(&mut self, report: &StandbyReport) {
-        if self.resumption.hear_standby(report, self.outbox.now) {
+        let ledgers = self.replicas.values().map(Replica::ledger);
+        let own = ledgers.map(|ledger| (ledger.id(), ledger.epoch(), ledger.archive_end()));
+        if self.resumption.hear_standby(report, own, self.outbox.now) {
             self.outbox.proof = Some(Proof::Standby);
         }
     }
