@@ -115,6 +115,8 @@ impl Drop for AdminHost {
 fn meridian(directory: &Path, words: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_meridian"));
     command.current_dir(directory).args(words.split(' '));
+    // These machines share one clock, whether or not the host synchronizes it.
+    command.env(server::SYNCHRONIZED_VARIABLE, "/");
     command
 }
 
