@@ -327,6 +327,7 @@ These ten decisions explain the system, and are best read in this order.
 - [765 The plants, and a check of the promises, before rules 7](reports/765-plants-and-promises-before-rules-7.md)
 - [882 What the fixes cost under rules 8](reports/882-what-the-fixes-cost-under-rules-8.md)
 - [940 The fixes at full size](reports/940-the-fixes-at-full-size.md)
+- [1143 The standby at full size](reports/1143-the-standby-at-full-size.md)
 
 ### Independent audits
 

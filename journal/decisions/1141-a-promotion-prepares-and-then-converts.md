@@ -20,3 +20,7 @@ Before that a repeat begins afresh, and after it a repeat finishes the same plan
 |---|---|---|---|
 | `--dry-run` | None to measure | It promotes nothing, and the real run also asks first | While deciding whether to wait for the region |
 | `--yes` | None to measure | A promotion cannot be undone | In a drill |
+
+## What was left out
+`meridian recover` does not take records from the standby. It would have to stream any amount of archive into the survivors, replace logs that may hold another history, and begin a topology without the lost machines.
+A promotion loses as little, and [a planned move](1142-a-planned-move-closes-the-ledger-first.md) brings the ledger back, at the price of copying its history. `recover` says so when it may lose transfers.

@@ -1,4 +1,4 @@
-"""Power losses at a standby's only machine, during its rounds and during its promotion."""
+"""Power losses at a standby's only machine, during its rounds and its promotion, and a move under load."""
 
 import json
 import random
@@ -8,7 +8,7 @@ from datetime import datetime
 
 import pytest
 from disk import FREEZE, IGNORE, Disk
-from faultlab import Books, Lab, wait_until
+from faultlab import ALL, Books, Lab, wait_until
 
 PROMOTE = ["standby", "promote", "--stopped", "a,b", "--yes", "--json"]
 
@@ -86,6 +86,13 @@ def test_that_test_notices_an_archive_that_is_not_fsynced(lab, shim):
         cut_power_in_rounds(lab, far, [("write", "/archive/*", 0)] * 3)
 
 
+def audit_in(far, books):
+    """Holds the promoted standby to every answer that the old ledger gave."""
+    after = Books(far)
+    after.sent, after.settled_at, after.wrong = books.sent, books.settled_at, books.wrong
+    after.audit()
+
+
 def test_a_promotion_outlasts_a_power_loss_at_each_fsync(lab, shim):
     far, books, rng = far_of(lab, shim), Books(lab), random.Random(2)
     disk = far.disks["a1"]
@@ -110,6 +117,17 @@ def test_a_promotion_outlasts_a_power_loss_at_each_fsync(lab, shim):
     assert json.loads(promoted.stdout).get("filled") == ["a1"], promoted.stdout
     far.wait_until_whole()
     far.operate("members", "confirm-blocks", "--all", "--ledger", json.loads(promoted.stdout)["id"])
-    after = Books(far)
-    after.sent, after.settled_at = books.sent, books.settled_at
-    after.audit()
+    audit_in(far, books)
+
+
+def test_a_planned_move_under_load_keeps_every_answer_through_a_power_loss(lab, shim):
+    far, books = far_of(lab, shim), Books(lab)
+    with books.load():
+        wait_until("transfers are answered", lambda: books.settled_at)
+        moved = far.operate("standby", "promote", "--planned", "--yes")
+        assert moved.returncode == 0, moved.stderr
+        lab.cut_power(ALL, random.Random(3))
+    lab.each("start", ALL)
+    far.wait_until_whole()
+    assert not books.client.send(books.new(1)), "the old ledger answers again"
+    audit_in(far, books)

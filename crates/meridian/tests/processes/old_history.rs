@@ -1,5 +1,6 @@
 //! Tests a lab whose oldest records have left the disks for its two object stores.
 
+use std::fs::DirEntry;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -51,6 +52,18 @@ fn old_records_give_the_same_answers_from_object_storage_whatever_happens_to_one
         .keeps_the_promises();
     until(|| NODES.iter().all(|node| !first_segment(&dir, node).exists()));
     assert_eq!(old_answers(&dir), answers);
+
+    // A new standby gets those records through the nodes, and `up` waits until it has checked them all.
+    // They are enough for an image, from which it restarts.
+    dir.succeed("lab up --dir . --standby");
+    let images = dir.path().join("standby/nodes/a1/data/standby/images");
+    let is_image = |entry: std::io::Result<DirEntry>| entry.unwrap().file_name() != "draft";
+    until(|| images.read_dir().is_ok_and(|mut entries| entries.any(is_image)));
+    dir.succeed("lab kill standby --dir .");
+    dir.succeed("lab up --dir .");
+    dir.succeed("standby status --cluster standby/lab.json");
+    dir.succeed("standby remove --cluster lab.json");
+    dir.succeed("lab wipe standby --dir .");
 
     dir.succeed("lab wipe-store a --dir .");
     let name = format!("v1/{}/000/000000000/000000000000", dir.cluster().id);
