@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
 use serde_json::{Value, json};
 use service::Caller;
@@ -210,6 +211,57 @@ fn a_machine_that_is_behind_empty_or_damaged_costs_a_promotion_nothing() {
     assert_eq!(promoted["filled"], json!(["a1", "a3"]));
     assert_eq!(dir.succeed(PROMOTE)["id"], promoted["id"]);
     regions.assert_promoted_with("61");
+    assert!(regions.data("a2").join("damaged/1/archive").exists());
+}
+
+#[test]
+fn a_promotion_keeps_the_answers_that_the_ledger_has_lost_and_not_its_later_history() {
+    let regions = Regions::new();
+    let lab = |commands: &[&str]| {
+        commands.iter().for_each(|words| _ = regions.0.succeed(&format!("lab {words}")))
+    };
+    let [nodes, early] = ["nodes", "early"].map(|name| regions.0.path().join(name));
+    lab(&["kill a3 --dir standby", "kill all --dir ."]);
+    assert!(Command::new("cp").arg("-a").args([&nodes, &early]).status().unwrap().success());
+    lab(&["start all --dir ."]);
+    let await_payment = |machine, amount| {
+        let time = regions.pay(NEAR, amount)["time"].clone();
+        until(|| regions.machine(machine)["cut_time"].as_str() > time.as_str());
+    };
+    await_payment("a1", 5);
+
+    // Only a3, which has missed that payment, sees the ledger come back without it.
+    lab(&["wipe a2 --dir standby", "kill standby --dir .", "kill all --dir ."]);
+    fs::remove_dir_all(&nodes).and_then(|()| fs::rename(&early, &nodes)).unwrap();
+    lab(&["start a3 --dir standby", "start all --dir ."]);
+    await_payment("a3", 6);
+    until(|| regions.machine("a3")["epoch"].as_u64() > regions.machine("a1")["epoch"].as_u64());
+    lab(&["kill all --dir ."]);
+    regions.0.refuse(PROMOTE, "with --without");
+
+    lab(&["start a1 --dir standby", "start all --dir ."]);
+    until(|| regions.machine("a1")["state"] == "stopped");
+    lab(&["kill all --dir ."]);
+    assert_eq!(regions.0.succeed(PROMOTE)["filled"], json!(["a1"]));
+    regions.assert_promoted_with("95");
+    assert!(regions.data("a3").join("damaged/1/archive").exists());
+}
+
+#[test]
+fn a_machine_of_a_promotion_that_was_replaced_is_not_started() {
+    let regions = Regions::new();
+    let (dir, file) = (&regions.0, regions.far().file);
+    dir.succeed("lab wipe all --dir .");
+    dir.succeed("lab kill standby --dir .");
+    // This leaves what a command does that has converted only a1, and is then killed.
+    let unpromoted = fs::read(&file).unwrap();
+    dir.succeed(&format!("{PROMOTE} --without a2,a3,b,witness"));
+    dir.succeed("lab kill a1 --dir standby");
+    fs::write(&file, unpromoted).unwrap();
+
+    let id = dir.succeed(&format!("{PROMOTE} --without a1"))["id"].clone();
+    dir.refuse(PROMOTE, "a1 was converted by an earlier promotion");
+    assert_eq!(json!(regions.far().id), id);
 }
 
 #[test]

@@ -75,6 +75,12 @@ impl StandbyDir {
         remove_all(others, self.path())
     }
 
+    /// Moves the archives to `damaged/`, if there are any, so that the node starts empty and replaces nothing.
+    pub fn set_archives_aside(&self) -> io::Result<()> {
+        let paths = existing(["index", "archive"].map(|name| self.path().join(name)))?;
+        self.0.data_dir.set_aside(&paths).map(drop)
+    }
+
     /// Fails unless the archive reaches `confirmed`. Its later records are replaced where others are appended.
     pub fn archive(
         &self,

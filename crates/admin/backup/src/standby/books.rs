@@ -138,7 +138,7 @@ pub(super) fn finding(error: &anyhow::Error) -> Option<StandbyStop> {
 }
 
 /// Whether the error is this machine's own, and not the ledger's or the link's.
-fn is_own(error: &anyhow::Error) -> bool {
+pub(super) fn is_own(error: &anyhow::Error) -> bool {
     error.is::<io::Error>() || error.downcast_ref() == Some(&BadCut::CorruptMemory)
 }
 

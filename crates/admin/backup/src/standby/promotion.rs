@@ -5,7 +5,7 @@
 //! begins afresh. The first *conversion* fixes the plan, and a repeat finishes that one.
 //!
 //! Invariant: a machine is converted only to the plan for which it was last prepared, and only after all have
-//! been prepared for it. So two commands that run at once cannot make two ledgers.
+//! been prepared for it. So two commands that run at once cannot make two ledgers, unless they leave machines out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
@@ -16,7 +16,7 @@ use client::Endpoint;
 use config::{Amendment, Certificate, Cluster, Loss, Policy, Predecessor, Stamp};
 use ledger::{ArchiveOffset, Epoch, Note};
 use serde::{Deserialize, Serialize};
-use service::{Caller, StandbyPosition};
+use service::{Caller, StandbyPosition, StandbyStop};
 use tokio::runtime::Builder;
 use uuid::Uuid;
 
@@ -118,10 +118,13 @@ impl<'a> Machines<'a> {
         Ok(())
     }
 
-    /// The plan of an earlier run that has converted a machine, and so cannot be withdrawn.
+    /// The plan of an earlier run that has converted a machine, and so cannot be withdrawn. There may be
+    /// two, if every such machine was left out of a later run. That run's plan is then the one that counts.
     pub fn fixed_plan(&self) -> Option<Plan> {
         let converted = self.found.values().filter(|found| found.is_converted);
-        converted.filter_map(|found| Some(found.prepared.clone()?.plan)).next()
+        converted
+            .filter_map(|found| Some(found.prepared.clone()?.plan))
+            .max_by_key(|plan| plan.ledger)
     }
 
     fn follows(&self) -> Result<&config::Follows> {
@@ -138,8 +141,15 @@ impl<'a> Machines<'a> {
             .followed(latest.max_by_key(|ledger| ledger.topology_version).unwrap_or(listed)))
     }
 
+    /// The machines whose cuts may be promoted. If some have found that the ledger has lost their history, the
+    /// others may have followed it into another one, whose later epochs lack answers that those have.
+    fn eligible(&self) -> impl Iterator<Item = (&String, &Found)> {
+        let has_two_histories = self.found.values().any(has_lost_answers);
+        self.found.iter().filter(move |(_, found)| !has_two_histories || has_lost_answers(found))
+    }
+
     pub fn candidate(&self) -> Result<Candidate> {
-        let sound = self.found.iter().filter(|(name, _)| !self.damaged.contains_key(*name));
+        let sound = self.eligible().filter(|(name, _)| !self.damaged.contains_key(*name));
         let with_cut = sound.filter_map(|(name, found)| Some((name, found.position.clone()?)));
         let Some((machine, position)) = with_cut.max_by_key(|(_, position)| position.epoch) else {
             let damage = self.damaged.iter().map(|(name, damage)| format!("\n  {name}: {damage}"));
@@ -148,7 +158,7 @@ impl<'a> Machines<'a> {
                 String::from_iter(damage)
             );
         };
-        let mut learned = self.found.values().filter_map(|found| found.followed.as_ref());
+        let mut learned = self.eligible().filter_map(|(_, found)| found.followed.as_ref());
         let loss = match learned.any(|followed| followed.has_lost_history) {
             true => Loss::Unknown,
             false => Loss::since(UNIX_EPOCH + Duration::from_millis(position.time.0)),
@@ -175,16 +185,20 @@ impl<'a> Machines<'a> {
         );
         // This host may be cut off from a ledger that the standby still reaches. One last round may be ending.
         for _ in 0..2 {
-            let before = self.candidate()?.position.epoch;
+            let before = self.latest_epoch();
             sleep(NEW_CUT_WITHIN);
             self.on_all(&Step::Inspect)?;
-            if self.candidate()?.position.epoch <= before {
+            if self.latest_epoch() <= before {
                 return Ok(());
             }
         }
         bail!(
             "the old ledger has not stopped, for the standby still gets its cuts; stop it for good, or move with --planned"
         )
+    }
+
+    fn latest_epoch(&self) -> Option<Epoch> {
+        self.found.values().filter_map(|found| Some(found.position.as_ref()?.epoch)).max()
     }
 
     /// Starts the machines that have been following, and waits until one has a cut from after this call.
@@ -235,15 +249,39 @@ impl<'a> Machines<'a> {
             let plan = self.plan(&candidate, loss_of(&candidate)?, stamp)?;
             let Some(extension) = self.read_from(&candidate)? else { continue };
             progress("checking the books, and writing the nodes' checkpoints");
+            let has_two_histories = self.found.values().any(has_lost_answers);
             let step = |found: &Found| {
-                let needs_it = lacking(found, &candidate.position).is_some();
+                let needs_it = has_lost_answers(found) == has_two_histories
+                    && lacking(found, &candidate.position).is_some();
                 Step::Prepare(plan.clone().into(), extension.clone().filter(|_| needs_it))
             };
             self.on(|_| true, step)?;
             if self.found.values().any(is_filled) {
+                self.ensure_one_history(&candidate)?;
                 return Ok(plan);
             }
             self.damaged.entry(candidate.machine).or_insert("its cut has changed".into());
+        }
+    }
+
+    /// A machine that was down when the ledger went back has had no chance to notice that, and to stop.
+    fn ensure_one_history(&self, Candidate { machine, position, .. }: &Candidate) -> Result<()> {
+        let differs = |found: &Found| {
+            let Some(own) = found.position.as_ref().filter(|own| own.epoch <= position.epoch)
+            else {
+                return false;
+            };
+            let mut pairs = own.partitions.iter().zip(&position.partitions);
+            own.epoch == position.epoch && own != position
+                || pairs.any(|(own, chosen)| own.archive_end > chosen.archive_end)
+                || found.prepared.as_ref().is_some_and(|prepared| prepared.has_other_history)
+        };
+        match self.eligible().find(|(_, found)| differs(found)) {
+            None => Ok(()),
+            Some((other, _)) => bail!(
+                "the ledger has had two histories, and {other} has answers that {machine} lacks. The earlier cut in \
+                 `meridian standby status` keeps the word that was given first, so name the machines with a later one with --without"
+            ),
         }
     }
 
@@ -252,7 +290,7 @@ impl<'a> Machines<'a> {
         &mut self,
         Candidate { machine, position, .. }: &Candidate,
     ) -> Result<Option<Option<super::step::Extension>>> {
-        let starts = self.found.values().filter_map(|found| lacking(found, position));
+        let starts = self.eligible().filter_map(|(_, found)| lacking(found, position));
         let earliest = |one: Vec<_>, other| {
             one.into_iter().zip(other).map(|(one, other)| ArchiveOffset::min(one, other)).collect()
         };
@@ -298,6 +336,19 @@ impl<'a> Machines<'a> {
     pub fn finish(&mut self, plan: &Plan, progress: Progress) -> Result<Cluster> {
         let is_prepared =
             |found: &Found| found.prepared.as_ref().is_some_and(|it| it.plan.ledger == plan.ledger);
+        let is_stale =
+            |found: &Found| found.is_converted && found.prepared.is_some() && !is_prepared(found);
+        let is_superseded = self.cluster.follows.is_none() && self.cluster.id > plan.ledger;
+        if let Some((name, _)) = self
+            .found
+            .iter()
+            .find(|(_, found)| is_stale(found) || is_superseded && found.is_converted)
+        {
+            bail!(
+                "{name} was converted by an earlier promotion, which a later one has replaced. Move its data \
+                 directory's contents and its /etc/meridian away, install a new bundle, and start it"
+            );
+        }
         self.on(
             |found| !found.is_converted && !is_prepared(found),
             |_| Step::Prepare(plan.clone().into(), None),
@@ -328,6 +379,10 @@ impl<'a> Machines<'a> {
             .map(|(name, _)| name.as_str())
             .collect()
     }
+}
+
+fn has_lost_answers(found: &Found) -> bool {
+    found.position.is_some() && found.halt == Some(Halt::Check(StandbyStop::OtherHistory))
 }
 
 fn is_filled(found: &Found) -> bool {

@@ -12,7 +12,7 @@ use service::StandbyPosition;
 use store::StandbyDir;
 
 use super::Plan;
-use super::books::{Books, read_own, side_by_side};
+use super::books::{Books, is_own, read_own, side_by_side};
 use super::files::{Blob, Cut, Followed, Halt, Stored, is_of_a_standby, standby_identity};
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -64,7 +64,13 @@ pub(super) struct Prepared {
     pub plan: Plan,
     /// Whether the machine has checkpoints. Without them its node copies what it lacks from its peers.
     pub is_filled: bool,
+    /// Whether its own cut is sound, and the plan's records do not continue that.
+    pub has_other_history: bool,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("its history differs from that of the promotion's cut")]
+struct OtherHistory;
 
 impl Stored for Prepared {
     const NAME: &str = "promotion";
@@ -183,6 +189,7 @@ impl Host<'_> {
         let books = self.books_at(&plan.position, extension, dir.clone());
         let damage = books.as_ref().err().map(|error| format!("{error:#}"));
         let is_filled = matches!(books, Ok(Some(_)));
+        let has_other_history = books.as_ref().is_err_and(|error| error.is::<OtherHistory>());
         if let Ok(Some(mut books)) = books {
             let images = books.images()?;
             side_by_side(images.into_iter().zip(&*books.archives), |(image, archive)| {
@@ -196,7 +203,7 @@ impl Host<'_> {
                 Ok(dir.write_checkpoint(log, partition.image(), archive)?)
             })?;
         }
-        Prepared { plan: plan.clone(), is_filled }.save(&dir)?;
+        Prepared { plan: plan.clone(), is_filled, has_other_history }.save(&dir)?;
         Ok(damage)
     }
 
@@ -226,7 +233,10 @@ impl Host<'_> {
                         .context("the newest cut does not continue its own")
                 }
             });
-            books.advance(cut.clone(), sources)?;
+            let advanced = books.advance(cut.clone(), sources);
+            advanced.map_err(
+                |error| if is_own(&error) { error } else { error.context(OtherHistory) },
+            )?;
         }
         Ok(Some(books)
             .filter(|books| books.cut.as_ref().is_some_and(|cut| cut.position() == *wanted)))
@@ -234,10 +244,15 @@ impl Host<'_> {
 
     fn convert(&self, plan: &Plan) -> Result<()> {
         let dir = self.claim()?;
-        ensure!(
-            Prepared::load(self.data)?.is_some_and(|prepared| prepared.plan.ledger == plan.ledger),
-            "it has been started, or another run of this command has prepared it; run this again"
-        );
+        let prepared =
+            Prepared::load(self.data)?.filter(|prepared| prepared.plan.ledger == plan.ledger);
+        let prepared = prepared.context(
+            "it has been started, or another run of this command has prepared it; run this again",
+        )?;
+        if !prepared.is_filled {
+            // They may be the only copy of transfers that the new ledger lacks.
+            dir.set_archives_aside()?;
+        }
         // The policy comes first, so that no node serves without the revocations.
         let policy = PolicyFile::open(self.data)?;
         policy.add_note(plan.note());

@@ -131,6 +131,19 @@ pub fn run(args: Args) -> Result<Report> {
         }
     };
     let promoted = machines.finish(&plan, &progress)?;
+    for (name, found) in &machines.found {
+        if found.position.is_some() && !machines.filled().contains(&name.as_str()) {
+            remark(format!(
+                "note: {name} did not have that cut, and keeps its archives under damaged/ in its data directory"
+            ));
+        }
+    }
+    if !without.is_empty() {
+        remark(format!(
+            "warning: a new ledger waits for every machine. It serves without {} only after `meridian vouch`",
+            without.join(", ")
+        ));
+    }
     Ok(report(&promoted, &plan, &machines.filled()))
 }
 
