@@ -39,6 +39,7 @@ scripts![
     witness_loses_an_entry_before_the_holder_is_destroyed,
     witness_restarts_on_any_disk_after_the_holder_is_lost,
     witness_forgets_a_handover_and_meets_the_former_holder,
+    witness_restarts_as_the_heir_dies,
     holder_is_lost_while_the_witness_is_full,
     witness_that_was_full_protects_the_holder_again,
     holder_is_lost_while_the_other_site_is_down,
@@ -332,6 +333,18 @@ fn witness_restarts_on_any_disk_after_the_holder_is_lost(world: &mut World) {
     world.expect_refusal_at(B);
     world.expect_reason(B1, "site b cannot take over: the witness has restarted");
     world.reconnect(A, W);
+    world.expect_service_at(A);
+}
+
+fn witness_restarts_as_the_heir_dies(world: &mut World) {
+    cut_off_site_b(world);
+    world.wait(100..=200);
+    world.kill(B | W);
+    world.start(W);
+    world.expect_refusal_at(A);
+    world.expect_reason(A1, "b1, b2, b3 to report to the witness");
+    world.expect_reason(A1, "`meridian vouch witness`");
+    world.vouch(W);
     world.expect_service_at(A);
 }
 

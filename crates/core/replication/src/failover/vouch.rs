@@ -41,7 +41,7 @@ pub fn is_named(cluster: &ClusterView, node: NodeId) -> bool {
     cluster.vouches.iter().any(|(name, incarnation)| (name.as_str(), *incarnation) == start)
 }
 
-fn is_credible(cluster: &ClusterView, node: NodeId) -> bool {
+pub fn is_credible(cluster: &ClusterView, node: NodeId) -> bool {
     cluster.topology().groups().all(|group| {
         let is_damaged = cluster
             .status(node, group)
