@@ -15,7 +15,7 @@ use crate::coverage::Seen;
 use crate::failure::check;
 use crate::invariants::Predecessors;
 use crate::invariants::members::Listings;
-use crate::nodes::{self, DATA, name};
+use crate::nodes::{self, DATA, Nodes, name};
 use crate::payment_workload::{PaymentWorkload, is_of_payments};
 use crate::recovery::FIRST_LEDGER;
 use crate::rng::{Purpose, SimRng};
@@ -183,7 +183,11 @@ impl World<'_> {
     /// Picks a data node that is running. A real node that is down refuses the connection at once,
     /// so calls to such nodes are not simulated.
     pub fn any_gateway(&mut self) -> Option<NodeId> {
-        let running = self.running() & DATA;
+        self.any_gateway_of(DATA)
+    }
+
+    fn any_gateway_of(&mut self, nodes: Nodes) -> Option<NodeId> {
+        let running = self.running() & nodes;
         running.iter().nth(self.streams.of(Purpose::Gateways).within(0..running.count().max(1)))
     }
 
@@ -237,7 +241,11 @@ impl World<'_> {
         for mut request in
             self.clients.pending.extract_if(.., |it| it.next_try <= now).collect::<Vec<_>>()
         {
-            if let Some(node) = self.any_gateway() {
+            // A real confirmation names its ledger, and another ledger's node refuses it without delay.
+            let is_confirmation = matches!(request.call, Call::ConfirmBlocks(_));
+            let gateways = (self.running() & DATA)
+                .those(|it| !is_confirmation || self.ledger_of(it) == self.ledgers.current);
+            if let Some(node) = self.any_gateway_of(gateways) {
                 self.call(node, request.caller, request.call.clone());
             }
             (request.next_try, request.tries_left) =
