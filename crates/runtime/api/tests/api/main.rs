@@ -15,6 +15,7 @@ mod memory;
 mod ordinary_input;
 mod permissions;
 mod roles;
+mod upgrade;
 
 use std::sync::Arc;
 
