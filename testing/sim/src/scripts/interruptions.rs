@@ -32,13 +32,13 @@ scripts![
     survivors_outlive_the_only_holder_of_a_plan_after_a_refused_run,
     earlier_plan_is_finished_when_the_only_holder_of_a_later_one_is_lost,
     sealed_volume_that_returns_later_takes_nothing_back,
-    sealed_volume_that_the_plan_was_not_made_from_is_not_converted,
-    survivor_on_an_empty_directory_does_not_rejoin_the_old_ledger,
+    sealed_volume_that_the_plan_was_not_made_from_is_not_converted: FullWitness,
+    survivor_on_an_empty_directory_does_not_rejoin_the_old_ledger: FullWitness,
     killed_recovery_neither_revokes_nor_hides_a_later_grant: FullWitness,
     sealed_machine_is_replaced_like_a_dead_one,
     loss_is_still_stated_when_a_second_recovery_follows_a_killed_one: FullWitness,
     ledger_that_lost_its_new_witness_before_it_served_can_be_recovered_again,
-    site_that_was_given_up_does_not_resume_with_a_second_witness,
+    site_that_was_given_up_does_not_resume_with_a_second_witness: FullWitness,
 ];
 
 fn recovery_killed_at_any_stage_can_be_run_again(world: &mut World) {

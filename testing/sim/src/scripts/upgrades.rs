@@ -8,7 +8,7 @@ use service::{Call, Caller, Reply};
 
 use super::helpers::{P0, P1, append, delivery};
 use super::log_cuts::stop_checkpoints;
-use super::recoveries::recover;
+use super::recoveries::{has_given_up_commits, recover};
 use super::scripts;
 use crate::failure::check;
 use crate::nodes::*;
@@ -19,9 +19,10 @@ scripts![
     switch_is_all_or_nothing_when_every_node_is_killed_amid_it: FirstRules,
     calls_that_arrive_before_the_switch_are_decided_after_it: FirstRules,
     funding_that_the_earlier_release_left_in_the_log_gets_no_conflict: FirstRules,
-    recovery_keeps_a_switch_that_both_sites_have: FirstRules,
-    recovery_that_loses_the_switch_makes_it_again: FirstRules,
-    recovery_that_cuts_off_a_surviving_switch_makes_it_again: FirstRules,
+    recovery_keeps_a_switch_that_both_sites_have: FirstRules & FullWitness,
+    recovery_that_loses_the_switch_makes_it_again: FirstRules & FullWitness,
+    recovery_that_cuts_off_a_surviving_switch_makes_it_again: FirstRules & FullWitness,
+    recovery_that_cuts_just_before_the_switch_makes_it_again: FirstRules & FullWitness,
 ];
 
 fn idle_ledger_switches_by_itself(world: &mut World) {
@@ -122,21 +123,32 @@ fn recovery_that_loses_the_switch_makes_it_again(world: &mut World) {
     expect_one_switch(world);
     world.pay_until_settled(A1);
     recover_site_b(world);
+    world.require("commits are given up", has_given_up_commits(world));
 }
 
-/// Site B has the entry with the switch, but another log ends before its epoch. The first entry after a
-/// recovery's cut is still executed, without its commands.
 fn recovery_that_cuts_off_a_surviving_switch_makes_it_again(world: &mut World) {
+    cut_off_a_surviving_switch(3, world);
+}
+
+/// The first entry after a recovery's cut is still executed, without its commands.
+fn recovery_that_cuts_just_before_the_switch_makes_it_again(world: &mut World) {
+    cut_off_a_surviving_switch(0, world);
+}
+
+/// Site B has the entry with the switch, but another log ends this many transfers before its epoch.
+fn cut_off_a_surviving_switch(transfers: usize, world: &mut World) {
     let_site_a_serve_alone(world);
     world.hold(|packet| {
         append(packet, A, B) && packet.partition() == Some(P1) || delivery(packet, P1, P0)
     });
+    (0..transfers).for_each(|_| world.pay_until_settled(A1));
     world.upgrade();
     expect_one_switch(world);
     let index = world.invariants.reference(P0).last_index();
     world.reach("site B has the switch", |world| world.p0_replica(B1).known_committed >= index);
     world.wait(100..=150);
     recover_site_b(world);
+    world.require("commits are given up", has_given_up_commits(world));
 }
 
 fn let_site_a_serve_alone(world: &mut World) {
