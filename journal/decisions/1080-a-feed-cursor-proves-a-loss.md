@@ -51,7 +51,7 @@ The first test on real processes found that `recover` said "nothing to recover" 
 
 A model that tested it then stopped a sound ledger for good. One old record had rotted on every replica, and each machine of a new standby took that for another history.
 An unreadable record now counts only where the standby's stored cut ends, since only there can it have met the middle of a record, and a machine without a cut proves nothing.
-If that very record rots in both sites, the standby still cannot tell the two apart.
+The model then damaged the very sector in which the cut ends. So the standby now steps back until it can read the ledger's records, and reports another history only for a sound one that differs from its own.
 
 It also found a wait without end. If the disks had gone back by only a few epochs, the standby's own cuts passed its stored one, so it had to fetch records. That waits for an audit entry, which the gate refused.
 Letting such entries through would lengthen the archive, and could hide the loss. Instead, a replica that has passed the standby's epoch with fewer records is itself the proof.

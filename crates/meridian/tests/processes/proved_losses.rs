@@ -137,19 +137,44 @@ fn a_sound_ledger_waits_for_its_standby_only_after_a_full_stop_and_until_that_is
 }
 
 #[test]
+fn a_standby_stops_a_ledger_that_has_resumed_without_it_and_overtaken_it() {
+    let dir = start_lab_with_a_standby();
+    lose_a_payment(&dir, || dir.lab().await_standby().unwrap());
+    lab(&dir, &["kill standby", "start all"]);
+    expect_a_stop(&dir, "the standby to say what it has");
+    for name in ["alice", "bob"] {
+        dir.succeed(&format!("certs issue --operator {name} --role cluster --cluster lab.json"));
+    }
+    until(|| {
+        ["alice", "bob"].map(|name| ask(&dir, &format!("vouch all --as {name}")))[1]["serves"]
+            == true
+    });
+    dir.succeed("cutoff take --cluster lab.json --timeout 60");
+    for id in 10..20 {
+        assert_eq!(pay(&dir, id, [1, 2 + id as u64 % 2], 1)["outcome"], "settled");
+    }
+    lab(&dir, &["start standby"]);
+    expect_a_stop(&dir, "promote the standby");
+}
+
+#[test]
 fn a_record_that_has_rotted_on_every_replica_makes_the_standby_wait_and_stops_no_ledger() {
     let dir = start_lab_with_a_standby();
+    dir.lab().await_standby().unwrap();
     lab(&dir, &["kill standby"]);
     assert_eq!(pay(&dir, 1, [1, 2], 1)["outcome"], "settled");
     let segment = |node: &config::Node| node.data.join("archive/0/000000000000.segment");
-    let len = |node| fs::metadata(segment(node)).map_or(0, |file| file.len());
     // Each cut-off adds an audit entry to partition 0.
     let cluster = dir.cluster();
     for _ in 0..3 {
         dir.succeed("cutoff take --cluster lab.json");
     }
     dir.succeed("verify --cluster lab.json --wait 60");
-    let at = cluster.data_nodes().map(len).min().unwrap() - 3;
+    // The standby's cut ends just there, where another history would have no sound record either.
+    let standby = dir.lab().standby().unwrap();
+    let far = standby.cluster().unwrap();
+    let end = |name| fs::metadata(segment(far.node(name).unwrap())).unwrap().len();
+    let at = ["a1", "a2", "a3"].map(end).into_iter().max().unwrap() + 3;
     for node in cluster.data_nodes() {
         let file = fs::File::options().read(true).write(true).open(segment(node)).unwrap();
         let mut byte = [0];
@@ -157,7 +182,6 @@ fn a_record_that_has_rotted_on_every_replica_makes_the_standby_wait_and_stops_no
         file.write_all_at(&[!byte[0]], at).unwrap();
     }
     lab(&dir, &["start standby"]);
-    let standby = dir.lab().standby().unwrap();
     let waits = |name| {
         fs::read_to_string(standby.log_file(name)).unwrap().contains("no node has a sound record")
     };

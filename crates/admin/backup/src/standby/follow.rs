@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,13 +11,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, FollowedLedger, Site};
-use ledger::{ArchiveOffset, MirrorImage, Placement};
+use ledger::{ArchiveBatch, ArchiveOffset, MirrorImage, PartitionId, Placement};
 use service::StandbyStop;
 use store::{Identity, StandbyArchive, StandbyDir};
 use tokio::runtime::{Builder, Handle};
 
 use super::books::{Books, finding, is_passing, side_by_side};
 use super::files::{Cut, Followed, Halt, Stored, is_of_a_standby, standby_identity};
+use super::fork::has_forked;
 use super::reports::{Contact, Machine};
 use super::step::Prepared;
 use crate::source::{OtherHistory, Source};
@@ -196,10 +198,10 @@ impl Follower {
 impl Sources {
     fn round(&mut self, books: &mut Books, own_ends: &[ArchiveOffset]) -> Result<()> {
         let epoch = self.cuts.make_cut()?;
-        let ids = (0..).map(ledger::PartitionId);
+        let ids = (0..).map(PartitionId);
         if books.cut.as_ref().is_some_and(|Cut(parts)| parts[0].epoch() >= epoch) {
             // That cut was made after the stored one, so the ledger has gone back.
-            bail!(OtherHistory(ledger::PartitionId(0)));
+            bail!(OtherHistory(PartitionId(0)));
         }
         let fetch_part = |(source, id): (&mut Source, _)| source.part(id, epoch);
         let cut = Cut(side_by_side(self.partitions.iter_mut().zip(ids.clone()), fetch_part)?);
@@ -210,22 +212,41 @@ impl Sources {
             move |from: ArchiveOffset, to: ArchiveOffset| {
                 let own =
                     (from < own_end).then(|| archive.read(from, to.min(own_end))).transpose()?;
-                let fetch = || match source.records(id, from, to) {
-                    // The stored cut can end within a record of another history. Any later offset follows a sound
-                    // record of the ledger's own, so its archives are merely damaged, which must not stop it.
-                    Err(error) if error.is::<OtherHistory>() && Some(from) != cut_end => bail!(
-                        "no node has a sound record of partition {} at byte {}; run `meridian verify`",
-                        id.0,
-                        from.0
-                    ),
-                    fetched => fetched,
-                };
-                own.filter(|batch| batch.end() > from).map_or_else(fetch, Ok)
+                own.filter(|batch| batch.end() > from)
+                    .map_or_else(|| fetch(source, archive, id, from..to, cut_end), Ok)
             }
         });
         let sources = Vec::from_iter(sources);
         books.advance(cut, sources.into_iter())
     }
+}
+
+/// Fetches the next records. If there are none, the error is [`OtherHistory`] only if that is proved. Any offset but
+/// the end of the stored cut follows a sound record of the ledger's own, and so cannot lie within one.
+fn fetch(
+    source: &mut Source,
+    archive: &StandbyArchive,
+    id: PartitionId,
+    Range { start: from, end: to }: Range<ArchiveOffset>,
+    cut_end: Option<ArchiveOffset>,
+) -> Result<ArchiveBatch> {
+    let missing = match source.records(id, from, to) {
+        Err(error) if error.is::<OtherHistory>() => error,
+        fetched => return fetched,
+    };
+    let own = |from, to| Ok(archive.read(from, to)?.bytes);
+    let theirs = |from| match source.records(id, from, to) {
+        Err(error) if error.is::<OtherHistory>() => Ok(Vec::new()),
+        fetched => Ok(fetched?.bytes),
+    };
+    if Some(from) == cut_end && has_forked(from, own, theirs)? {
+        return Err(missing);
+    }
+    bail!(
+        "no node has a sound record of partition {} at byte {}; run `meridian verify`",
+        id.0,
+        from.0
+    )
 }
 
 fn maintain_indexes(archives: &[StandbyArchive], is_over: &AtomicBool) -> Result<()> {

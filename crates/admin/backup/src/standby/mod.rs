@@ -8,6 +8,7 @@
 //! | `books` | One machine's accounts and archives, and how they advance from cut to cut |
 //! | `files` | The small files beside them |
 //! | `follow` | The process |
+//! | `fork` | Whether the ledger has another history, or only damage |
 //! | `reports` | What it tells the ledger, and learns of its policy and its machines |
 //! | `step` | What a command does on one machine |
 //! | `promotion` | The order of those steps that makes the standby a ledger |
@@ -18,6 +19,7 @@
 mod books;
 mod files;
 mod follow;
+mod fork;
 mod promotion;
 mod reports;
 mod step;
