@@ -343,6 +343,7 @@ These ten decisions explain the system, and are best read in this order.
 - [280 The check of old history and approvals](reports/280-the-check-of-old-history-and-approvals.md)
 - [316 The package, the deployment guide and the old client](reports/316-the-package-the-guide-and-the-old-client.md)
 - [330 The last check of the promises](reports/330-the-last-check-of-the-promises.md)
+- [1160 Breaking the standby, proved losses and restrictions](reports/1160-breaking-the-standby-and-proved-losses.md)
 
 ### Simulator runs
 
@@ -894,6 +895,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-920](bugs/replication-920-three-frozen-voters-wait-for-a-dead-learner.md) | With one machine dead, freezes of three voters make the ledger wait for it | Fixed, or ended by a vouch |
 | [replication-956](bugs/replication-956-a-site-dies-beside-a-frozen-witness.md) | The ledger waits for a site that died while the witness was frozen | Fixed, or ended by a vouch |
 | [replication-1061](bugs/replication-1061-a-voter-cut-from-its-neighbours.md) | A voter that was cut from its neighbours kept its site from taking over | Fixed |
+| [replication-1161](bugs/replication-1161-a-standby-machine-that-is-behind-ends-the-wait.md) | A standby's machine that is empty or behind ends the wait after a full stop | Open |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
