@@ -10,8 +10,8 @@ use crate::disk::{Entry, GroupWrite, StoredGroup};
 use crate::log::config::Applied;
 use crate::log::entry_id::EntryId;
 use crate::log::marks::Marks;
-use crate::offline::{Unsealed, unseal};
 use crate::replica::storage::{self, GroupState};
+use crate::sealed_entry::{SealedEntry, Unsealed};
 use crate::sealing::Sealer;
 use crate::topology::{GroupId, Topology};
 
@@ -60,7 +60,8 @@ pub fn extension(
 /// Opens entries until one is damaged, or does not follow the one before.
 fn unbroken_run(sealer: &Sealer, group: GroupId, sealed: &[Entry]) -> Vec<Unsealed> {
     let mut run = Vec::<Unsealed>::new();
-    for next in sealed.iter().map_while(|entry| unseal(sealer, group, entry)) {
+    for next in sealed.iter().map_while(|entry| SealedEntry::from_stored(entry).open(sealer, group))
+    {
         if run.last().is_some_and(|last| EntryId::of(&last.entry) != next.previous) {
             break;
         }
@@ -75,7 +76,6 @@ mod tests {
     use crate::codec::decode_exact;
     use crate::log::entry_id::stamp;
     use crate::log_id::LogId;
-    use crate::sealed_entry::SealedEntry;
     use crate::sites_key::Signer;
     use crate::topology::{Location, Site};
 
