@@ -384,6 +384,7 @@ These ten decisions explain the system, and are best read in this order.
 - [332 A review of the last changes to storage](reports/332-a-review-of-the-last-changes-to-storage.md)
 - [333 A review of faster payments, live feeds and the API](reports/333-a-review-of-payments-and-the-api.md)
 - [334 A second reading of the changed tests, and of the core's tuning](reports/334-a-second-reading-of-changed-tests-and-the-core.md)
+- [1180 A second reading of the changed tests, the promises and the limits](reports/1180-a-second-reading-of-tests-promises-and-limits.md)
 
 ## Experiments
 
@@ -835,6 +836,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-945](bugs/promises-945-a-script-did-not-wait-for-a-checkpoint.md) | A script did not wait for the checkpoints that it needs | Fixed |
 | [promises-946](bugs/promises-946-the-plants-failed-behind-a-link.md) | The planted bugs could not run if `target` was a symbolic link | Fixed |
 | [promises-780](bugs/promises-780-a-slow-bench-passed.md) | `meridian bench` passed however slow its transfers were | Fixed |
+| [promises-1181](bugs/promises-1181-four-plants-escape-their-scripts.md) | Four planted bugs escape their scripts | Open |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |

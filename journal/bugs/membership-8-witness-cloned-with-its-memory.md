@@ -20,6 +20,8 @@ at first, site A's heartbeats showed that the witness was answering. Site B now 
 only witness had been frozen while site A died. Site B must serve then. A new claim for each grant would not help, because nothing passes between the two sides.
 A witness that waited after any pause would break that promise, and a pause has no least length. Only the hypervisor knows.
 
+Since [a grant can be handed over](../decisions/1020-a-handover-is-an-election.md), a copy from any moment of the grant may do the same, and a reverted witness may hand over without a destroyed holder's last entries. That was only read, and has no test.
+
 ## Tests
 `copy_of_the_witness_meets_a_site_that_has_heard_of_the_originals_answers` failed in 3 of 3 seeds without `Rule::PassOnAnswers`, with two different commits.
 `witness_is_cloned_with_its_memory_during_a_cut` is the remaining case, and is expected to fail. No real virtual machine was tried.
