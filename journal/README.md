@@ -327,6 +327,7 @@ These ten decisions explain the system, and are best read in this order.
 - [765 The plants, and a check of the promises, before rules 7](reports/765-plants-and-promises-before-rules-7.md)
 - [882 What the fixes cost under rules 8](reports/882-what-the-fixes-cost-under-rules-8.md)
 - [940 The fixes at full size](reports/940-the-fixes-at-full-size.md)
+- [1042 The rolling disaster at full size, and what the witness's entries cost a lone site](reports/1042-the-rolling-disaster-at-full-size.md)
 - [1143 The standby at full size](reports/1143-the-standby-at-full-size.md)
 
 ### Independent audits
@@ -672,6 +673,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-766](bugs/liveness-766-many-revocations-choke-a-thin-link.md) | With thousands of revocations, a restart could choke a thin link to the witness | Fixed |
 | [liveness-870](bugs/liveness-870-probes-piled-up-before-rules-8.md) | Before rules 8, a leader's probes piled up | Fixed |
 | [liveness-930](bugs/liveness-930-a-lone-site-restarts-far-from-the-witness.md) | A lone site that restarts cannot connect to a very slow witness | Open |
+| [liveness-1043](bugs/liveness-1043-a-lone-site-has-little-slack.md) | A lone site's p99 passes 20 ms in some seconds | Open |
 | [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
