@@ -213,6 +213,7 @@ fn inspect<M: Machines>(machines: &mut M, survivors: &[String]) -> Result<Folder
             continue;
         }
         if is_witness(name, later) {
+            later.is_advancing = later.disk.logs != earlier.disk.logs;
             later.disk.logs = earlier.disk.logs.clone();
         }
         let DiskSummary { topology, claims, .. } = &mut later.disk;
