@@ -40,6 +40,7 @@ scripts![
     witness_restarts_on_any_disk_after_the_holder_is_lost,
     witness_forgets_a_handover_and_meets_the_former_holder,
     witness_restarts_as_the_heir_dies,
+    witness_restarts_before_the_heir_is_elected,
     holder_is_lost_while_the_witness_is_full,
     witness_that_was_full_protects_the_holder_again,
     holder_is_lost_while_the_other_site_is_down,
@@ -364,6 +365,22 @@ fn witness_forgets_a_handover_and_meets_the_former_holder(world: &mut World) {
     world.expect_refusal_at(A);
     world.reconnect(B, W);
     world.expect_service_at(B);
+}
+
+/// The witness's new vote floor is in entries that only site A has, so the grant must go back.
+fn witness_restarts_before_the_heir_is_elected(world: &mut World) {
+    cut_off_site_b(world);
+    world.hold(|packet| matches!(packet.raft_message(), Some(Message::RequestVote { .. })));
+    world.cut(A, W);
+    world.pay(A1);
+    world.reach("site B holds the grant", |world| world.holder() == Some(Site::B));
+    world.reconnect(A, W);
+    world.reach("site A knows that", |world| world.grant(A1).holder() == Some(Site::B));
+    world.wait(50..=60);
+    world.restart(W);
+    world.network.hold = None;
+    world.expect("the grant goes back", |world| world.holder() == Some(Site::A));
+    world.expect_service_at(A);
 }
 
 /// Site B gets no entries, so the witness's space runs out. Site A serves on.

@@ -133,7 +133,7 @@ fn next_grant(mut grant: Grant, evidence: &Evidence) -> Grant {
     }
 
     let working_now = working(grant);
-    if working_now == groups {
+    if working_now == groups && evidence.heir.is_none() {
         return grant;
     }
     let helps = |next: &Grant| match grant.holder() {
