@@ -903,6 +903,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-1061](bugs/replication-1061-a-voter-cut-from-its-neighbours.md) | A voter that was cut from its neighbours kept its site from taking over | Fixed |
 | [replication-1161](bugs/replication-1161-a-standby-machine-that-is-behind-ends-the-wait.md) | A standby's machine that is empty or behind ends the wait after a full stop | Open |
 | [replication-1172](bugs/replication-1172-a-restart-of-the-witness-stranded-a-handover.md) | A restart of the witness stranded a handover | Fixed |
+| [replication-1173](bugs/replication-1173-the-status-promises-a-handover-to-a-split-site.md) | The status promises a handover to a site whose machines are cut from each other | Open |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |

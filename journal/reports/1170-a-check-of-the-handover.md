@@ -26,7 +26,7 @@ It proves only that no rule serves after the death of *either* site. As the deci
 | [`recover` reported no loss beside an old witness](../bugs/operations-1171-recover-trusted-an-old-witness.md), and lacked 101 of 252 transfers | Fixed where a survivor shows the disk to be old. Where none can, it lacked 20 of 61, which is the documented limit |
 | [A restart of the witness stranded a handover](../bugs/replication-1172-a-restart-of-the-witness-stranded-a-handover.md) | Fixed |
 | While a restarted witness waited for a dead heir, the status said "an election", and advised no vouch | Fixed by the handover's author, with the script `witness_restarts_as_the_heir_dies` |
-| `automatic_handover` was true while the heir's machines reached the witness but not each other, and so could not take over | Open. Nothing is lost, and the status gives the reason once the holder is gone |
+| `automatic_handover` was true while the heir's machines reached the witness but not each other, and so could not take over | [Open](../bugs/replication-1173-the-status-promises-a-handover-to-a-split-site.md). Nothing is lost, and the status gives the reason once the holder is gone |
 
 ## What ran
 Four random runs had every kind of request, holds among them, and an independent checker of the record. Each also checked that a site which was cut from the other and from the witness gave no final answer. Every promise held.
