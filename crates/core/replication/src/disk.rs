@@ -134,6 +134,7 @@ pub fn is_grant_held(node_state: &[u8]) -> bool {
 impl NodeState {
     pub fn decode(bytes: Option<&[u8]>) -> Self {
         let (state, rest): (Self, _) = bytes.map(decode_first).unwrap_or_default();
-        Self { loss: (!rest.is_empty()).then(|| Loss::decode(rest)), ..state }
+        // The first byte is the tag of the option.
+        Self { loss: rest.get(1..).map(Loss::decode), ..state }
     }
 }

@@ -59,13 +59,16 @@ impl Proof {
 mod tests {
     use super::*;
     use crate::codec::encode;
+    use crate::disk::NodeState;
 
     #[test]
     fn a_finding_is_read_back_with_its_proof_and_from_the_earlier_format() {
         let strangers = BTreeSet::from(["a4".to_owned()]);
-        let earlier = Loss::decode(&encode(&strangers));
+        let read = |bytes: &[u8]| NodeState::decode(Some(bytes)).loss.expect("it is stored");
+        let earlier = read(&encode(&(NodeState::default(), Some(&strangers))));
         assert_eq!(earlier, Loss { strangers, proof: None });
         let proved = Loss { proof: Some(Proof::Cursor { member: 7 }), ..earlier };
-        assert_eq!(Loss::decode(&encode(&proved)), proved);
+        let state = NodeState { loss: Some(proved.clone()), ..NodeState::default() };
+        assert_eq!(read(&encode(&state)), proved);
     }
 }
