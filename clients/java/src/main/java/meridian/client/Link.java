@@ -261,9 +261,13 @@ final class Link {
     /** Whether the node has promised a checksum for each message. */
     private boolean isChecked;
 
+    /** Whether the stream's headers name the ledger. A node lifts a restriction only if they do. */
+    private final boolean namesLedger;
+
     Stream(ManagedChannel channel, Ledger ledger) {
       this.channel = channel;
       this.ledger = ledger;
+      namesLedger = ledger.id().isPresent();
       calls = channel.newCall(Checksum.EXCHANGE, CallOptions.DEFAULT.withExecutor(loop));
     }
 
@@ -283,9 +287,19 @@ final class Link {
     public void onHeaders(Metadata headers) {
       if (stream == this) {
         isChecked = headers.containsKey(Checksum.HEADER);
-        ledger.checkHeaders(headers).ifPresentOrElse(Link.this::reconnect, () -> isLedgerConfirmed = true);
+        ledger.checkHeaders(headers).ifPresentOrElse(Link.this::reconnect, this::confirmLedger);
         probe.complete(null);
         write();
+      }
+    }
+
+    private void confirmLedger() {
+      if (namesLedger) {
+        isLedgerConfirmed = true;
+      } else {
+        stream = new Stream(channel, ledger);
+        stream.start();
+        calls.cancel("the ledger is now known", null);
       }
     }
 

@@ -464,6 +464,8 @@ class ClientTest {
 
   @Test
   void eachOfManyCallsOnOneStreamGetsItsOwnAnswer() {
+    client.close();
+    connect(OLD); // A client that knows no ledger first opens a stream to learn it.
     var allSent = new CompletableFuture<Void>();
     home.script =
         call -> {
