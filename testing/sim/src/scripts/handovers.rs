@@ -21,6 +21,7 @@ use crate::world::World;
 scripts![
     holder_is_destroyed_just_after_it_gets_the_grant,
     holder_is_destroyed_while_the_voters_shrink,
+    holder_whose_learner_lags_is_destroyed_as_the_voters_shrink: ProductionRoles,
     holder_is_destroyed_after_a_long_cut,
     holder_is_destroyed_while_its_heir_is_far_behind,
     holder_is_destroyed_after_it_has_lost_its_leader,
@@ -97,6 +98,17 @@ fn holder_is_destroyed_while_the_voters_shrink(world: &mut World) {
     world.cut(A, B);
     world.reach("the old and the new voters both count", |world| world.p0_replica(A1).joint);
     world.wait(0..=12);
+    world.expect_handover();
+}
+
+/// The holder's first entries need its learner, and the one that names the heir must still come before the shrink.
+fn holder_whose_learner_lags_is_destroyed_as_the_voters_shrink(world: &mut World) {
+    world.slow_disk(A3.id(), ms(200));
+    world.wait(0..=150);
+    world.cut(A, B);
+    world.reach("the voters have shrunk", |world| {
+        world.p0_replica(A1).voters.iter().all(|&voter| !B.has(voter))
+    });
     world.expect_handover();
 }
 

@@ -113,15 +113,17 @@ impl Replica {
         let shrunk = (self.counted.incoming & self.group_config.site(self.site.other())).is_empty();
         let alone = if shrunk { !returned } else { self.may_shrink(cluster, leader) };
 
+        let wanted = self.wanted_voters(cluster, leader, alone);
+        let next = Voters { incoming: wanted, outgoing: wanted, ..self.log_config.voters };
+        let is_due =
+            wanted != voters && cluster.is_quorum(self.group, next, leader.peers.caught_up());
         if let Some(step) = self
-            .change_heir(cluster, leader, alone || shrunk)
+            .change_heir(cluster, leader, alone || shrunk, is_due && alone && !shrunk)
             .or_else(|| self.end_excuses(cluster, leader))
         {
             return Some(step);
         }
-        let wanted = self.wanted_voters(cluster, leader, alone);
-        let next = Voters { incoming: wanted, outgoing: wanted, ..self.log_config.voters };
-        if wanted != voters && cluster.is_quorum(self.group, next, leader.peers.caught_up()) {
+        if is_due {
             return Some(Control::Voters(wanted));
         }
         if let Some(step) = self.excuse(cluster, leader) {

@@ -70,6 +70,7 @@ impl Replica {
         cluster: &ClusterView,
         leader: &Leader,
         is_alone: bool,
+        is_shrink_due: bool,
     ) -> Option<Control> {
         let voters = self.log_config.voters;
         let is_kept = voters.has_heir && cluster.now() < leader.heir_kept_at + HEIR_OUTLASTS;
@@ -78,7 +79,8 @@ impl Replica {
         if has_heir != voters.has_heir && self.own_voters() == voters {
             let next = Voters { has_heir, ..voters };
             let can_commit = cluster.is_quorum(self.group, next, leader.peers.caught_up());
-            return can_commit.then_some(Control::Heir(has_heir));
+            // A learner that lags delays this entry no more than it would the shrink, which must not overtake it.
+            return (can_commit || has_heir && is_shrink_due).then_some(Control::Heir(has_heir));
         }
         None
     }
