@@ -285,10 +285,13 @@ impl World<'_> {
         let in_both_sites =
             holders.count() >= 3 && !(holders & A).is_empty() && !(holders & B).is_empty();
         // A voter that lacks what a majority has could not be elected anyway.
-        let is_majority = leader
-            .halves
-            .iter()
-            .all(|half| 2 * half.those(|it| holders.has(it)).len() > half.len());
+        // In the heir's site, its own replicas take the place of the other site's voters.
+        let home = self.replicas_of(partition) & if A.has(node) { A } else { B };
+        let is_majority = leader.halves.iter().all(|half| {
+            let half = Nodes::from_iter(half.iter());
+            let half = if (half & home).is_empty() { home } else { half };
+            2 * (half & holders).count() > half.count()
+        });
         let in_granted_site =
             self.view(node).grant.holder().map(Nodes::of_site).is_some_and(|site| {
                 let live_voters = (voters(leader) & site).those(|voter| leader.up.has(voter));
