@@ -115,7 +115,7 @@ pub type Filter = Box<dyn Fn(&Envelope) -> bool>;
 
 pub struct Network {
     nodes: Nodes,
-    to_witness: Duration,
+    pub to_witness: Duration,
     /// Indexed by sender and then receiver: the link, and when the last packet sent on it arrives.
     links: Vec<Vec<(Link, Time)>>,
     /// For each packet in flight: when it arrives, its sequence number, and its key in `in_flight`.

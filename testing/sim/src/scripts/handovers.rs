@@ -6,10 +6,12 @@
 
 use replication::simulation::Message;
 use replication::{Protection, Site};
+use service::Reply;
 
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::helpers::{P0, append};
 use super::scripts;
+use crate::clients::Sent;
 use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::{BadDisk, FOR_EVER};
@@ -49,6 +51,7 @@ scripts![
     only_the_witness_has_the_last_entries_of_a_dead_leader,
     lone_site_goes_back_beside_a_witness_that_has_missed_everything,
     lone_site_commits_in_one_round_trip_to_the_witness: ProductionRoles,
+    lone_site_that_is_overloaded_answers_some_calls_in_time: ProductionRoles,
 ];
 
 impl World<'_> {
@@ -503,4 +506,24 @@ fn lone_site_commits_in_one_round_trip_to_the_witness(world: &mut World) {
         }
     }
     check!(false, "the witness never gets an entry before site A has stored it");
+}
+
+/// With tiny entries and a distant witness, the leaders log fewer calls than the gateways admit.
+fn lone_site_that_is_overloaded_answers_some_calls_in_time(world: &mut World) {
+    let tuning = &mut world.setup.tuning;
+    (tuning.call_deadline, tuning.resend_after, tuning.calls_max) = (ms(250), ms(25), 6);
+    (tuning.bounds.full_entry_weight, tuning.bounds.threaded_weight) = (1, 1);
+    tuning.bounds.unstable_epochs = 4;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.network.to_witness = ms(25);
+    lose_site_b(world);
+    world.setup.request_gap = ms(3);
+    world.wait(3000..=3100);
+    let first = world.clients.calls.len();
+    world.wait(3000..=3100);
+    let is_decided =
+        |sent: &&Sent| matches!(sent.reply, Some((_, Reply::Decided { replayed: false, .. })));
+    let decided = world.clients.calls[first..].iter().filter(is_decided).count();
+    check!(decided >= 12, "only {decided} new transfers are answered");
 }
