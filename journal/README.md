@@ -676,6 +676,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-930](bugs/liveness-930-a-lone-site-restarts-far-from-the-witness.md) | A lone site that restarts cannot connect to a very slow witness | Open |
 | [liveness-1043](bugs/liveness-1043-a-lone-site-has-little-slack.md) | A lone site's p99 passes 20 ms in some seconds | Open |
 | [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
+| [liveness-1022](bugs/liveness-1022-an-overloaded-leader-answered-every-call-too-late.md) | An overloaded leader answered every call too late | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -901,6 +902,9 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-920](bugs/replication-920-three-frozen-voters-wait-for-a-dead-learner.md) | With one machine dead, freezes of three voters make the ledger wait for it | Fixed, or ended by a vouch |
 | [replication-956](bugs/replication-956-a-site-dies-beside-a-frozen-witness.md) | The ledger waits for a site that died while the witness was frozen | Fixed, or ended by a vouch |
 | [replication-1061](bugs/replication-1061-a-voter-cut-from-its-neighbours.md) | A voter that was cut from its neighbours kept its site from taking over | Fixed |
+| [replication-1023](bugs/replication-1023-a-check-counted-the-lost-sites-voters.md) | The simulator's check of the witness gate counted the lost site's voters | Fixed |
+| [replication-1024](bugs/replication-1024-a-shrink-overtook-the-naming-of-the-heir.md) | The voters shrank before the heir was named | Fixed |
+| [replication-1025](bugs/replication-1025-a-stored-loss-was-read-one-byte-early.md) | A stored finding of a loss was read one byte early | Fixed |
 | [replication-1161](bugs/replication-1161-a-standby-machine-that-is-behind-ends-the-wait.md) | A standby's machine that is empty or behind ends the wait after a full stop | Open |
 | [replication-1172](bugs/replication-1172-a-restart-of-the-witness-stranded-a-handover.md) | A restart of the witness stranded a handover | Fixed |
 | [replication-1173](bugs/replication-1173-the-status-promises-a-handover-to-a-split-site.md) | The status promises a handover to a site whose machines are cut from each other | Open |
