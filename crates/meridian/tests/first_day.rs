@@ -464,7 +464,7 @@ fn a_mistake_gets_a_clear_error() {
 fn machines_are_replaced_added_and_removed_as_the_guide_says() {
     let mut admin = AdminHost::init();
     admin.start_all();
-    let network = admin.init.rsplit_once(' ').unwrap().1.trim_end_matches(".7").to_owned();
+    let network = admin.init.rsplit_once(' ').unwrap().1.strip_suffix(".7").unwrap().to_owned();
     let await_status = |admin: &AdminHost, is_so: &dyn Fn(&Value) -> bool| {
         let deadline = Instant::now() + Duration::from_secs(60);
         while !is_so(&admin.run("status").1) {
