@@ -677,6 +677,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-1043](bugs/liveness-1043-a-lone-site-has-little-slack.md) | A lone site's p99 passes 20 ms in some seconds | Open |
 | [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [liveness-1022](bugs/liveness-1022-an-overloaded-leader-answered-every-call-too-late.md) | An overloaded leader answered every call too late | Fixed |
+| [liveness-1026](bugs/liveness-1026-a-lone-site-and-the-witness-waited-for-each-other.md) | A restarted lone site and the witness waited for each other | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |

@@ -86,7 +86,9 @@ impl Replica {
         let is_next = std::mem::take(&mut self.election.has_next_turn)
             && self.raft.state != StateRole::Candidate;
         let Some(ahead) = self.place_in_line(cluster, &own) else {
-            if self.has_missed_voters_that_need_a_grant(cluster, &own) {
+            if self.has_missed_voters_that_need_a_grant(cluster, &own)
+                || self.holds_up_the_witness(cluster, &own)
+            {
                 self.election.leaderless.get_or_insert((cluster.now(), term));
                 if cluster.now() >= self.election.quiet_until {
                     self.election.wait(cluster.now() + backoff);
@@ -159,6 +161,16 @@ impl Replica {
             && self.leader.is_none()
             && statuses().any(would_help)
             && !statuses().any(|(node, status)| cluster.could_commit(self.group, node, status))
+    }
+
+    /// Whether a restarted witness that misses the other site waits for this replica to reach its vote floor. A lone
+    /// site elects no leader without the witness, so the replica must pull the entries.
+    fn holds_up_the_witness(&self, cluster: &ClusterView, own: &ReplicaStatus) -> bool {
+        let witness = cluster.status(self.group_config.witness, self.group);
+        own.rejoined
+            && !own.reaches_floor
+            && cluster.needs_witness(self.group, own.voters)
+            && witness.is_some_and(|it| !it.rejoined && it.heard_commit.is_none())
     }
 
     pub fn campaign(&mut self, cluster: &mut ClusterView) {
