@@ -31,7 +31,7 @@ scripts![
     holder_is_lost_after_the_site_that_catches_up_has_restarted: FullWitness,
     holder_is_lost_after_its_grant_was_renewed: FullWitness,
     holder_is_lost_in_a_second_outage: FullWitness,
-    holder_is_lost_after_a_recovery_in_the_middle_of_a_catch_up,
+    holder_is_lost_after_a_recovery_in_the_middle_of_a_catch_up: FullWitness,
     holders_last_machine_is_lost_after_a_recovery_without_the_others: FullWitness,
     holders_last_machine_is_lost_after_two_recoveries: FullWitness,
     site_that_is_behind_a_recovery_does_not_call_its_disks_empty: FullWitness,
