@@ -515,7 +515,9 @@ fn second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up(world:
     world.repair_links();
     world.expect_service();
     let folder = world.inspect_directory(damaged.id());
-    let last = folder.fallbacks.get(&group(P1)).and_then(|it| it.last()).map(|it| it.log.committed);
+    // The machine may have made another since, of its empty log.
+    let last =
+        folder.fallbacks.get(&group(P1)).into_iter().flatten().map(|it| it.log.committed).max();
     world.require("the fallback has lost commits", last > Some(plan.start.groups[1].after));
 
     let behind = Nodes::from(others.iter().next().expect("site B has three machines"));

@@ -230,14 +230,18 @@ impl World<'_> {
         let (all, end) = (self.partitions().count(), self.now + PROBE_WITHIN);
         let is_done =
             |world: &Self, probes: &[_]| [0, 1].map(|it| served(world, probes, it)) == [all; 2];
-        let lost_its_id = |world: &Self, call| world.clients.reply(call) == Some(&Reply::Conflict);
-        // The load reuses IDs on purpose. A probe that loses its ID is replaced, and gets no more time.
+        // The load reuses IDs on purpose, and the confirmation that ends a pause after a loss may still be on its
+        // way. A probe that meets either is replaced, and gets no more time.
+        let must_repeat = |world: &Self, call| match world.clients.reply(call) {
+            Some(Reply::Retry(reason)) => reason.is_pause() && partitions > 0,
+            reply => reply == Some(&Reply::Conflict),
+        };
         while self.run_until(end.saturating_sub(self.now), |world| {
-            is_done(world, &probes) || probes.iter().any(|(_, calls)| lost_its_id(world, calls[0]))
+            is_done(world, &probes) || probes.iter().any(|(_, calls)| must_repeat(world, calls[0]))
         }) && !is_done(self, &probes)
         {
             for (partition, [call, _]) in &mut probes {
-                if lost_its_id(self, *call) {
+                if must_repeat(self, *call) {
                     let gateway = self.clients.calls[call.0 as usize].node;
                     let transfer = self.clients.workload.probe_transfer(*partition);
                     *call = self.call(gateway, Caller::Operator, Call::Transfer(transfer));
