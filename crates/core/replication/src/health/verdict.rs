@@ -155,8 +155,8 @@ pub fn is_too_slow(
     };
     let is_evidence = |it: &&Member| match it.is_excluded {
         true => it.report.commits >= suffices && (flaps || !could_vote),
-        // The holder's commits wait for the witness, so they say nothing about the other site.
-        false if !do_both_serve && it.site != site => false,
+        // The holder's commits wait for the witness, so by themselves they say nothing about the other site.
+        false if !do_both_serve && it.site != site && !is_link_late => false,
         // A transfer of leadership takes several writes, and mends nothing if the leader's whole site is late.
         false => {
             it.report.commits >= suffices
