@@ -1,6 +1,6 @@
 # 1042. The rolling disaster at full size, and what the witness's entries cost a lone site
 
-These ran at `0bb04c72`, on one 32-core virtual machine with one disk for all seven processes. Its memory was not touched first. The floor was 3.0 to 3.3 ms, so an fsync took about 1 ms.
+Unless a section names another commit, these ran at `0bb04c72`, on one 32-core virtual machine with one disk for all seven processes. Its memory was not touched first. The floor was 3.0 to 3.3 ms, so an fsync took about 1 ms.
 
 ## `meridian drill rolling-disaster --seconds 10`
 The load was 40,000 transfers a second on 30 million accounts. No run reported a wrong answer or a missed target.
@@ -13,9 +13,33 @@ The load was 40,000 transfers a second on 30 million accounts. No run reported a
 
 During the cut of 60 s, while the other site followed through the witness, the p99 of each 10 s was 18.4 to 20.0 ms.
 
-**With `--confirmed` there is no result at full size.** We gave each of three runs, with cuts of 0.25, 1.5 and 5 s, only 125 s, and ended all three there. A plain run took about 100 s, and confirmed payments
+**Our first try with `--confirmed` gave no result at full size.** We gave each of three runs, with cuts of 0.25, 1.5 and 5 s, only 125 s, and ended all three there. A plain run took about 100 s, and confirmed payments
 [fall behind at this rate](../bugs/ledger-73-confirmed-payments-miss-their-aims.md) even without a fault, so that was too little. We kept no output, and cannot say that they would have passed.
 One run at 1,000 payments a second on 20,000 accounts passed, with a cut of 1.5 s and an outage of 1,321 ms.
+
+## With `--confirmed`, at `4f63fea4`
+A model then ran `meridian drill rolling-disaster --confirmed --seconds 10` six times on 30 million accounts, on a fresh 32-core machine, and gave each run 300 s. The table has every run.
+**At 40,000 a second no run passed: two missed the pace, and one did not end.** The five runs that ended had no violation, no failure and no unanswered request.
+
+| Rate | Cut | Seed | Result | Took | `outage_ms` | `final_per_s` | Holds' p50, ms | p99 of holds, posts and the feed, ms | The emptied site was back after |
+|---|---|---|---|---|---|---|---|---|---|
+| 40,000 | 0.25 s | 185850 | **Missed,** exit 1 | 178 s | 1,282 | **31,823** | 2,304 | **46,660; 28,204; 1,691** | 72 s |
+| 40,000 | 1.5 s | 234971 | **Missed,** exit 1 | 146 s | 1,293 | **31,698** | 609 | **53,180; 21,933; 2,826** | 62 s |
+| 40,000 | 60 s | 326062 | **Timed out, with no verdict** | Over 300 s | | | | | |
+| 10,000 | 0.25 s | 53960 | Passed | 84 s | 1,247 | 9,982 | 28 | 783; 102; 252 | 37 s |
+| 10,000 | 1.5 s | 254001 | Passed | 87 s | 1,267 | 10,015 | 28 | 849; 110; 224 | 39 s |
+| 10,000 | 60 s | 126542 | Passed | 174 s | 1,281 | 10,004 | 29 | 179; 67; 139 | 59 s |
+
+**The misses.** The surviving site took over in time, but did not keep up. It answered 167,071 payments while 187,281 were due, and in the other run 100,748 while 119,785 were due. The drill asks for 97%.
+In both runs the p99 of every 10 s was between 22 and 59 s. Both also showed `degraded` again, 8 and 13 s after the drill had marked normal service, while the backlog drained. We did not keep the reason.
+
+**Where the time went.** In the first two runs, opening the accounts took 30 and 17 s, the load 89 and 79 s, and draining its backlog about 20 s. The checker's last step and the cleanup took 31 and 25 s.
+
+**The run that timed out.** We kept a line of its progress about every 20 s. From second 20 to second 251 of the load, each showed `degraded` and 25,000 to 34,000 answers a second, so the backlog kept growing.
+We cannot say which step the drill had reached, and its history was never checked. The lines from second 281 on say `no node answers`. Our SIGTERM, which takes the lab down, came at about second 280 and probably explains them,
+but we have no line from the 30 s before. The drill had not exited 15 s later, so we killed it. Its cleanup may have overlapped the last run in the table.
+
+**A pass here does not mean 20 ms.** This drill judges the outage and the pace. At 10,000 a second, holds had a p99 of 32 to 99 ms in each 10 s without both sites, apart from the outage. In the last seconds, with both sites, it was 9, 9 and 23 ms.
 
 ## A lone site
 `meridian drill site-loss --accounts 3000000 --seconds 30`, three times for each commit, in turn. The figures are for seconds 10 to 20, and 20 to 30, in which site A served alone.
