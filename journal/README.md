@@ -288,6 +288,7 @@ These ten decisions explain the system, and are best read in this order.
 - [121 Test with fourteen unlike days of traffic, over gRPC and HTTP](decisions/121-fourteen-days-of-traffic.md)
 - [132: The simulator has one random stream for each purpose](decisions/132-one-random-stream-for-each-purpose.md)
 - [133: Build once, and run the tests side by side](decisions/133-tests-side-by-side.md)
+- [1191. A quick sample of the tests, and a berth for each lab](decisions/1191-a-quick-sample-and-a-berth-for-each-lab.md)
 - [134: A somewhat cheaper simulator, in the one build](decisions/134-a-cheaper-simulator.md)
 - [158 One Go checker](decisions/158-one-go-checker.md)
 - [1000 The ledger and the node are layers, above a crate for the model](decisions/1000-layers-of-the-ledger-and-the-node.md)
