@@ -1,6 +1,6 @@
 # 1191. A quick sample of the tests, and a berth for each lab
 
-**Status:** In use. The sample misses its aim of five minutes on eight cores.
+**Status:** In use. With a warm build, the sample took 169 s on 32 cores, and 38 core-minutes. On eight cores that is about six minutes (calculated), against an aim of five.
 
 ## The problem
 All the tests take over 20 minutes of 32 cores, so nobody ran them between edits. And most of CI's chance failures were labs that had been starved, or had lost their ports.
