@@ -86,6 +86,7 @@ These ten decisions explain the system, and are best read in this order.
 - [184 One partition decides an ordered batch, from quotes of the other partitions' funds](decisions/184-an-ordered-batch-in-one-epoch.md)
 - [263 The checker explains each payment by one first step, and `verify` recounts the totals](decisions/263-checking-payments-from-outside.md)
 - [264 A post is sent when its hold is answered](decisions/264-timing-confirmed-payments.md)
+- [1200 Payees learn of holds from their feeds, and take their time](decisions/1200-payees-that-take-their-time.md)
 - [300 A live feed reads what is stable, and waits for nothing](decisions/300-live-feeds-read-what-is-stable.md)
 - [301 A post is as fast as its hold, and both cost less](decisions/301-a-post-as-fast-as-its-hold.md)
 - [355 A hold reserves room in the accounts that it will credit](decisions/355-holds-reserve-room.md)

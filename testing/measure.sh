@@ -25,7 +25,7 @@ jq -r '
     (if .violations == 0 then del(.verdict) else . end)
     | del(.generators, .transfers, .offered_per_s, .declined_share, .hot_debit_share,
           .hot_credit_share, .p50_ms_by_10s, .resubmissions, .resubmission_p99_ms, .sent_late_p99_ms,
-          .events, .recoveries)
+          .events, .recoveries, .threads)
     | walk(if type == "number" then (. * 100 | round) / 100 else . end)
     | [to_entries[] | select(.value != null) | "\(.key)=\(.value | tojson | .[:600])"]
     | join(" ")' "$work/figures.json"

@@ -1,6 +1,6 @@
 # 264 A post is sent when its hold is answered
 
-**Status:** Current.
+**Status:** Superseded by [1200](1200-payees-that-take-their-time.md).
 
 ## The problem
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply, RetryReason};
 use uuid::Uuid;
 
-use crate::{AdminAttempt, Lookup, Page, StepAttempt, StepPage};
+use crate::{AdminAttempt, Lookup, Page, StepAttempt, StepLookup, StepPage};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Event {
@@ -27,6 +27,7 @@ pub enum Event {
     Page(Page),
     Step(Box<StepAttempt>),
     StepPage(Box<StepPage>),
+    StepLookup(Box<StepLookup>),
 }
 
 /// Nanoseconds on the recorder's clock, from any origin. Events with equal times count as

@@ -35,5 +35,5 @@ pub use event::{Answer, Attempt, Event, Fault, Request, Site, Time};
 pub use file::{ReadError, Reader, Writer};
 pub use lines::{read_lines, write_line};
 pub use queries::{Found, Lookup, Page};
-pub use steps::{StepAnswer, StepAttempt, StepPage};
+pub use steps::{StepAnswer, StepAttempt, StepLookup, StepPage};
 pub use verdict::{Coverage, Promise, Verdict, Violations};

@@ -24,7 +24,7 @@ use uuid::Uuid;
 
 use crate::admin_lines::AdminLine;
 use crate::query_lines::{LookupLine, PageLine};
-use crate::step_lines::{BadLine, StepLine};
+use crate::step_lines::{BadLine, StepLine, StepLookupLine};
 use crate::{Answer, Attempt, Event, Fault, ReadError, Request, Site, StepPage, Time};
 
 const LINE_LEN_MAX: u64 = 1 << 20;
@@ -61,6 +61,7 @@ enum Line {
     Lookup(LookupLine),
     Page(PageLine),
     Step(StepLine),
+    StepLookup(StepLookupLine),
     LinkCut { at: Time },
     LinkHealed { at: Time },
     Note { at: Time, text: String },
@@ -184,6 +185,7 @@ impl From<&Event> for Line {
             Event::Page(ref page) => Self::Page(PageLine::of(page, &[], &[])),
             Event::StepPage(ref it) => Self::Page(PageLine::of(&it.page, &it.details, &it.notices)),
             Event::Step(ref attempt) => Self::Step((**attempt).into()),
+            Event::StepLookup(ref lookup) => Self::StepLookup(lookup.as_ref().into()),
             Event::Fault(at, Fault::LinkCut) => Self::LinkCut { at },
             Event::Fault(at, Fault::LinkHealed) => Self::LinkHealed { at },
             Event::Fault(at, Fault::Other(ref text)) => Self::Note { at, text: text.clone() },
@@ -237,6 +239,7 @@ impl TryFrom<Line> for Event {
             Line::Lookup(line) => Ok(Self::Lookup(line.try_into()?)),
             Line::Page(line) => StepPage::try_from(line).map(Self::from),
             Line::Step(line) => Ok(Self::Step(Box::new(line.try_into()?))),
+            Line::StepLookup(line) => Ok(Self::StepLookup(Box::new(line.try_into()?))),
             Line::LinkCut { at } => Ok(Self::Fault(at, Fault::LinkCut)),
             Line::LinkHealed { at } => Ok(Self::Fault(at, Fault::LinkHealed)),
             Line::Note { at, text } => Ok(Self::Fault(at, Fault::Other(text))),

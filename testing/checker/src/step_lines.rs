@@ -18,7 +18,7 @@ use service::{Caller, PaymentCall, StepResult};
 use uuid::Uuid;
 
 use crate::lines::Timed;
-use crate::{Site, StepAnswer, StepAttempt, Time};
+use crate::{Site, StepAnswer, StepAttempt, StepLookup, Time};
 
 pub(crate) type BadLine = Box<dyn Error>;
 
@@ -36,6 +36,18 @@ pub(crate) struct StepLine {
     call: CallLine,
     sent: Time,
     answer: Option<Timed<Told>>,
+}
+
+/// Its `terms` are written as the call that began the payment, and its `steps` as replayed answers.
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct StepLookupLine {
+    caller: Option<MemberId>,
+    id: Uuid,
+    sent: Time,
+    at: Time,
+    terms: CallLine,
+    steps: Vec<Told>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -224,6 +236,40 @@ impl TryFrom<Told> for StepAnswer {
             Told::Invalid { reason } => Self::Invalid(reason),
             Told::Unrelated => Self::Unrelated,
         })
+    }
+}
+
+impl From<&StepLookup> for StepLookupLine {
+    fn from(&StepLookup { caller, id, sent, answered, terms, ref steps }: &StepLookup) -> Self {
+        let told = |&result| StepAnswer::Decided { result, replayed: true }.into();
+        let (terms, steps) = (PaymentCall::Begin(terms).into(), steps.iter().map(told).collect());
+        Self {
+            caller: caller.member(),
+            id: Uuid::from_u128(id.0),
+            sent,
+            at: answered,
+            terms,
+            steps,
+        }
+    }
+}
+
+impl TryFrom<StepLookupLine> for StepLookup {
+    type Error = BadLine;
+
+    fn try_from(line: StepLookupLine) -> Result<Self, BadLine> {
+        let StepLookupLine { caller, id, sent, at, terms, steps } = line;
+        let (caller, id) =
+            (caller.map_or(Caller::Operator, Caller::Member), TransferId(id.as_u128()));
+        let PaymentCall::Begin(terms) = terms.with_id(id)? else {
+            return Err("a payment's terms are those of `begin`".into());
+        };
+        let result = |told: Told| match told.try_into()? {
+            StepAnswer::Decided { result, .. } => Ok(result),
+            _ => Err(BadLine::from("a lookup shows only steps that were decided")),
+        };
+        let steps = steps.into_iter().map(result).collect::<Result<_, _>>()?;
+        Ok(Self { caller, id, sent, answered: at, terms, steps })
     }
 }
 

@@ -1,6 +1,8 @@
 //! The events of a history that concern payments: their steps, and what feeds show of them.
 
-use model::{BadStep, MemberId, Notice, PostingDetail, StepDecision};
+use std::ops::Range;
+
+use model::{BadStep, MemberId, Notice, PaymentStep, PostingDetail, StepDecision, TransferId};
 use serde::{Deserialize, Serialize};
 use service::{Caller, FeedPage, PaymentCall, PaymentReply, Reply, StepResult};
 
@@ -49,6 +51,26 @@ impl StepAnswer {
             (Reply::Retry(_) | Reply::BatchStopped, _) => return None,
             _ => Self::Unrelated,
         })
+    }
+}
+
+/// A lookup that found a payment. One that found nothing, or was forbidden, is a [`crate::Lookup`].
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct StepLookup {
+    pub caller: Caller,
+    pub id: TransferId,
+    pub sent: Time,
+    pub answered: Time,
+    pub terms: PaymentStep,
+    pub steps: Vec<StepResult>,
+}
+
+impl StepLookup {
+    pub fn of(caller: Caller, id: TransferId, times: Range<Time>, reply: &Reply) -> Option<Self> {
+        let Reply::Payment(told) = reply else { return None };
+        let PaymentReply::History(history) = &**told else { return None };
+        let (terms, steps) = (history.terms, history.steps.iter().map(|it| it.1).collect());
+        Some(Self { caller, id, sent: times.start, answered: times.end, terms, steps })
     }
 }
 

@@ -1,17 +1,16 @@
 //! The figures and targets of confirmed payments, and the drill in which many holds expire at once.
 
-use std::fmt;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
-use load::{Latencies, Pace, Timeline};
-use serde::Serialize;
+use load::{HoldFigures, Job, Latencies, Pace, Timeline};
+use serde::ser::{Serialize, SerializeMap, Serializer};
 
 use crate::LATENCY_LIMIT;
-use crate::figures::ms;
+use crate::figures::{WINDOW, ms};
 use crate::run::Run;
 use crate::summary::millis;
-use crate::testbed::{POLL_INTERVAL, Testbed};
+use crate::testbed::{POLL_INTERVAL, Settings, Testbed};
 
 const FEED_LIMIT: Duration = Duration::from_millis(50);
 /// The last hold of the drill is sent this long before they all expire.
@@ -20,62 +19,117 @@ const EXPIRY_MARGIN: Duration = Duration::from_secs(6);
 const JUDGED_MIN: Duration = Duration::from_secs(2);
 /// Some hold must end within this time, while any is overdue.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// Holds that last for days, such as those of cards, are open throughout. There are this many, or as many
+/// as ten seconds bring if that is fewer.
+const STANDING_HOLDS: u64 = 100_000;
+const STANDING_MARGIN: Duration = Duration::from_hours(1);
 
-/// A hold is timed from when it was due, and a post or a void from when its hold was answered.
-#[derive(Debug, Serialize)]
+/// Each step is timed from when it was due. In JSON, each row's figures have its name in front.
+#[derive(Debug)]
 pub struct ConfirmedFigures {
-    pub hold_p50_ms: Option<f64>,
-    pub hold_p99_ms: Option<f64>,
-    pub post_p50_ms: Option<f64>,
-    pub post_p99_ms: Option<f64>,
-    pub void_p50_ms: Option<f64>,
-    pub void_p99_ms: Option<f64>,
-    /// From sending a hold until the payee's live feed shows it.
-    pub hold_to_feed_p50_ms: Option<f64>,
-    pub hold_to_feed_p99_ms: Option<f64>,
+    rows: [Row; 6],
+    open_holds_max: u64,
+    expired_though_prompt: u64,
+}
+
+#[derive(Debug)]
+struct Row {
+    name: &'static str,
+    limit: Duration,
+    /// The median, p99, p99.9 and the maximum.
+    ms: [Option<f64>; 4],
+    /// The p99 of the worst ten seconds, and of each. A feed has neither.
+    windows: Option<(Option<f64>, Vec<Option<f64>>)>,
 }
 
 impl ConfirmedFigures {
-    pub(crate) fn new(timeline: &Timeline, hold_lags: Latencies) -> Self {
-        let both = |mut times: Latencies| [0.5, 0.99].map(|share| times.quantile(share).map(ms));
-        let [[hold_p50_ms, hold_p99_ms], [post_p50_ms, post_p99_ms], [void_p50_ms, void_p99_ms]] =
-            [Timeline::transfers, Timeline::posts, Timeline::voids]
-                .map(|kind| both(kind(timeline, Duration::ZERO..Duration::MAX)));
-        let [hold_to_feed_p50_ms, hold_to_feed_p99_ms] = both(hold_lags);
+    pub(crate) fn new(timeline: &Timeline, span: Duration, holds: HoldFigures) -> Self {
+        let row = |name, limit, mut times: Latencies| {
+            let ms = [0.5, 0.99, 0.999, 1.0].map(|share| times.quantile(share).map(ms));
+            Row { name, limit, ms, windows: None }
+        };
+        let step = |name, kind: fn(&_, _) -> _| {
+            let each = timeline.by_window(kind, 0.99, WINDOW, span).map(|it| it.map(ms)).collect();
+            let windows = Some((timeline.worst_p99(kind, WINDOW, span).map(ms), each));
+            Row {
+                windows,
+                ..row(name, LATENCY_LIMIT, kind(timeline, Duration::ZERO..Duration::MAX))
+            }
+        };
+        let rows = [
+            step("hold", Timeline::transfers),
+            step("post", Timeline::posts),
+            step("void", Timeline::voids),
+            step("return", Timeline::returns),
+            row("hold_to_feed", FEED_LIMIT, holds.to_payees_feed),
+            row("post_to_feed", FEED_LIMIT, holds.post_to_payers_feed),
+        ];
         Self {
-            hold_p50_ms,
-            hold_p99_ms,
-            post_p50_ms,
-            post_p99_ms,
-            void_p50_ms,
-            void_p99_ms,
-            hold_to_feed_p50_ms,
-            hold_to_feed_p99_ms,
+            rows,
+            open_holds_max: holds.open_max,
+            expired_though_prompt: holds.expired_though_prompt,
         }
     }
 
-    /// The name, the p50, the p99 and the limit of each figure.
-    fn rows(&self) -> [(&str, Option<f64>, Option<f64>, Duration); 4] {
-        [
-            ("hold", self.hold_p50_ms, self.hold_p99_ms, LATENCY_LIMIT),
-            ("post", self.post_p50_ms, self.post_p99_ms, LATENCY_LIMIT),
-            ("void", self.void_p50_ms, self.void_p99_ms, LATENCY_LIMIT),
-            ("hold to feed", self.hold_to_feed_p50_ms, self.hold_to_feed_p99_ms, FEED_LIMIT),
-        ]
+    pub(crate) fn missed(&self) -> impl Iterator<Item = String> {
+        let late = self.rows.iter().filter(|row| {
+            let worst = row.windows.as_ref().and_then(|(worst, _)| *worst);
+            [row.ms[1], worst].iter().any(|&p99| p99 >= Some(ms(row.limit)))
+        });
+        let late = late.map(|Row { name, limit, .. }| {
+            format!("{}: p99 was not under {limit:?}", name.replace('_', " "))
+        });
+        late.chain(self.missed_holds())
     }
 
-    pub(crate) fn missed(&self) -> impl Iterator<Item = String> {
-        let late = self.rows().into_iter().filter(|&(.., p99, limit)| p99 >= Some(ms(limit)));
-        late.map(|(name, .., limit)| format!("{name}: p99 was not under {limit:?}"))
+    pub(crate) fn missed_holds(&self) -> Option<String> {
+        let count = self.expired_though_prompt;
+        (count > 0).then(|| format!("{count} holds expired although their payees were prompt"))
+    }
+
+    pub(crate) fn rows(&self) -> impl Iterator<Item = (&str, String)> {
+        let times = self.rows.iter().map(|Row { name, ms, windows, .. }| {
+            let (name, [p50, p99, p999, max]) = (name.replace('_', " "), ms.map(millis));
+            let worst =
+                windows.as_ref().map(|it| format!("; p99 of the worst 10 s {}", millis(it.0)));
+            format!(
+                "{name}: p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}{}",
+                worst.unwrap_or_default()
+            )
+        });
+        let Self { open_holds_max: open, expired_though_prompt: expired, .. } = self;
+        let holds =
+            format!("at most {open} open; {expired} expired although their payees were prompt");
+        times.map(|words| ("Step", words)).chain([("Holds", holds)])
     }
 }
 
-impl fmt::Display for ConfirmedFigures {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let words =
-            |(name, p50, p99, _)| format!("{name} p50 {}, p99 {}", millis(p50), millis(p99));
-        formatter.write_str(&self.rows().map(words).join("; "))
+impl Serialize for ConfirmedFigures {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        for Row { name, ms, windows, .. } in &self.rows {
+            for (figure, ms) in ["p50", "p99", "p999", "max"].iter().zip(ms) {
+                map.serialize_entry(&format!("{name}_{figure}_ms"), ms)?;
+            }
+            if let Some((worst, each)) = windows {
+                map.serialize_entry(&format!("{name}_worst_10s_p99_ms"), worst)?;
+                map.serialize_entry(&format!("{name}_p99_ms_by_10s"), each)?;
+            }
+        }
+        map.serialize_entry("open_holds_max", &self.open_holds_max)?;
+        map.serialize_entry("expired_though_prompt", &self.expired_though_prompt)?;
+        map.end()
     }
+}
+
+/// Grants the holds that stay open throughout a run. Returns their posts, to be sent after it.
+pub(crate) fn grant_standing_holds(testbed: &mut Testbed) -> Result<Vec<Job>> {
+    let Settings { rate, span, .. } = testbed.settings;
+    let (count, expiry) =
+        (STANDING_HOLDS.min(10 * rate), SystemTime::now() + span + STANDING_MARGIN);
+    let holds = load::holds_with_one_expiry(testbed.population.clone(), count, rate, expiry)?;
+    testbed.send_at_once(&Vec::from_iter(holds.clone()), "granting the standing holds")?;
+    Ok(holds.filter_map(Job::post).collect())
 }
 
 /// Grants `count` holds beside the run's load and at its rate, and lets them all expire at one instant.

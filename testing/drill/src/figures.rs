@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use checker::Verdict;
-use lab::{HostSample, Usage};
+use lab::{HostSample, ThreadLoads, Usage};
 use load::{Latencies, Protocol, Timeline};
 use serde::{Serialize, Serializer};
 
@@ -18,7 +18,7 @@ use crate::upgrade::UpgradeFigures;
 use crate::{ConfirmedFigures, CutoffFigures, LATENCY_LIMIT, Settings};
 
 const SECOND: Duration = Duration::from_secs(1);
-const WINDOW: Duration = Duration::from_secs(10);
+pub(crate) const WINDOW: Duration = Duration::from_secs(10);
 
 /// Latencies are those of new transfers, unless the field's name says otherwise. A figure that
 /// could not be measured is `None`.
@@ -72,6 +72,8 @@ pub struct Figures {
     pub lab_disk_bytes_max: Option<u64>,
     /// The mean traffic from site A to site B, and back, without TCP's headers.
     pub link_mbit_per_s: Option<[f64; 2]>,
+    /// Besides the nodes it has the lab's `relay` and the `load` generator, which the CPU time leaves out.
+    pub threads: Option<ThreadLoads>,
     pub floor_p50_ms: Option<f64>,
     pub floor_p999_ms: Option<f64>,
     /// How long after they were due requests were sent. This delay is part of every latency. It is
@@ -161,6 +163,8 @@ pub(crate) struct Observations {
     pub host: Vec<HostSample>,
     pub feed_lags: Latencies,
     pub usage: Option<Usage>,
+    /// The new transfers that were answered while `usage` was measured.
+    pub transfers_metered: u64,
     pub elections: u64,
     pub grants: u64,
     pub removals: u64,
@@ -196,11 +200,10 @@ impl Figures {
         let [hot_debit_share, hot_credit_share] =
             timeline.hot_shares().map(|share| Some((share? * 1e3).round() / 1e3));
         let by_window = |share| {
-            let starts = (0..).map(|number| WINDOW * number).take_while(|&start| start < span);
-            starts
-                .map(|start| timeline.transfers(start..start + WINDOW).quantile(share).map(ms))
-                .collect()
+            let times = timeline.by_window(Timeline::transfers, share, WINDOW, span);
+            times.map(|time| time.map(ms)).collect()
         };
+        let (usage, metered) = (usage.as_ref(), seen.transfers_metered.max(1));
         let (p50_ms_by_10s, p99_ms_by_10s) = (by_window(0.5), by_window(0.99));
         Self {
             seed: settings.seed,
@@ -237,13 +240,14 @@ impl Figures {
             retries: timeline.retries,
             unanswered: timeline.unanswered,
             cpu_us_per_transfer: usage
-                .map(|usage| (usage.cpu.as_nanos() / 100 / u128::from(count)) as f64 / 10.0),
-            disk_bytes_written_per_transfer: usage.map(|usage| usage.disk_bytes_written / count),
+                .map(|usage| (usage.cpu.as_nanos() / 100 / u128::from(metered)) as f64 / 10.0),
+            disk_bytes_written_per_transfer: usage.map(|usage| usage.disk_bytes_written / metered),
             node_rss_bytes_max: usage.map(|usage| usage.rss_bytes_max),
             lab_disk_bytes_max: usage.map(|usage| usage.disk_bytes_held_max),
             link_mbit_per_s: usage
                 .and_then(|usage| usage.link_mbit_per_s)
                 .map(|ways| ways.map(|mbit| (mbit * 10.0).round() / 10.0)),
+            threads: usage.map(|usage| usage.threads.clone()),
             floor_p50_ms: floor.quantile(0.5).map(ms),
             floor_p999_ms: floor.quantile(0.999).map(ms),
             sent_late_p99_ms: timeline.lateness.quantile(0.99).map(ms),

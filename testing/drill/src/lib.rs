@@ -66,8 +66,7 @@ pub fn bench(
         .map(|ordered| Payrolls::start(&testbed.cluster, &testbed.load, ordered, span))
         .transpose()?;
     let mut run = run::Run::start(testbed, workload)?;
-    run.stream.end_at(span);
-    run.wait_until(span);
+    run.wait_out(span);
     let flood = flood.map(Flood::stop);
     let waits = payrolls.map(Payrolls::finish).transpose()?;
     run.require_pace(Duration::ZERO..span);

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use backup::standby::position_in;
 use config::Cluster;
 use lab::{Target, Watch};
-use load::{Job, Pace, Request, Step};
+use load::{Job, Pace};
 use serde::Serialize;
 
 use crate::faults::DETECTION_TIME;
@@ -71,7 +71,7 @@ pub(crate) fn run(mut testbed: Testbed, holds: u64) -> Result<Figures> {
 
     let workload = testbed.workload();
     let mut run = Run::start(testbed, workload)?;
-    if let Err(error) = script(&mut run, granted.filter_map(post_of).collect(), &mut region) {
+    if let Err(error) = script(&mut run, granted.filter_map(Job::post).collect(), &mut region) {
         run.give_up(&error);
     }
     let mut figures = run.finish()?;
@@ -84,11 +84,6 @@ pub(crate) fn run(mut testbed: Testbed, holds: u64) -> Result<Figures> {
             .push(format!("service was not back within {PROMOTION_MAX:?} of the command"));
     }
     Ok(Figures { region: Some(region), ..figures })
-}
-
-fn post_of(hold: Job) -> Option<Job> {
-    let Request::Step(transfer, _) = hold.request else { return None };
-    Some(Job { request: Request::Step(transfer, Step::Post), ..hold })
 }
 
 fn script(run: &mut Run, posts: Vec<Job>, figures: &mut RegionFigures) -> Result<()> {

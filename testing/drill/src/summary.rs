@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use crate::figures::ms;
 use crate::overload::SurgeFigures;
 use crate::stalls::StallFigures;
-use crate::{Figures, LATENCY_LIMIT};
+use crate::{ConfirmedFigures, Figures, LATENCY_LIMIT};
 
 impl Display for Figures {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
@@ -130,7 +130,7 @@ impl Figures {
             let fates = format!("{answered_per_s}/s answered, {rate_limited_per_s}/s told to wait");
             rows.push(("Flood", format!("{sent_per_s} lookups/s from one member: {fates}")));
         }
-        rows.extend(self.confirmed.as_ref().map(|steps| ("Steps", steps.to_string())));
+        rows.extend(self.confirmed.iter().flat_map(ConfirmedFigures::rows));
         rows.extend(self.payrolls.as_ref().map(|payrolls| ("Payrolls", payrolls.to_string())));
         rows.extend(self.cutoffs.as_ref().map(|cutoffs| ("Cut-offs", cutoffs.to_string())));
         rows.extend(self.upgrade.as_ref().map(|upgrade| ("Upgrade", upgrade.to_string())));
@@ -141,6 +141,7 @@ impl Figures {
         let recoveries = self.recover.iter().flat_map(|recover| &recover.recoveries);
         rows.extend(recoveries.map(|recovery| ("Disaster", recovery.to_string())));
         rows.extend(self.costs().into_iter().flatten());
+        rows.extend(self.busiest_threads().map(|threads| ("Busiest", threads)));
         rows.extend(self.link_mbit_per_s.map(|[out, back]| {
             ("Link", format!("{out:.0} Mbit/s from site a to site b, and {back:.0} back"))
         }));
@@ -178,6 +179,14 @@ impl Figures {
             rows.extend(fault.catch_up_s.map(|time| ("Caught up", format!("in {time:.1} s"))));
         }
         rows
+    }
+
+    /// The share of a core that the busiest thread of each process took.
+    fn busiest_threads(&self) -> Option<String> {
+        let busiest = self.threads.iter().flatten().filter_map(|(process, threads)| {
+            threads.first().map(|it| format!("{process} {} {:.0}%", it.name, it.busy * 100.0))
+        });
+        Some(Vec::from_iter(busiest).join(", ")).filter(|words| !words.is_empty())
     }
 
     /// Returns the rows about resource usage, which is measured only in a lab.

@@ -8,9 +8,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use crate::state::State;
+use crate::threads::{ThreadLoads, ThreadMeter};
 use crate::{Lab, relay};
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Usage {
     pub cpu: Duration,
     pub disk_bytes_written: u64,
@@ -20,6 +21,7 @@ pub struct Usage {
     pub disk_bytes_held_max: u64,
     /// The mean from site A to site B, and back, without TCP's headers.
     pub link_mbit_per_s: Option<[f64; 2]>,
+    pub threads: ThreadLoads,
 }
 
 /// A process's counters are lost when it exits, so call `sample` often.
@@ -28,6 +30,7 @@ pub struct Meter {
     lab: Lab,
     at_start: BTreeMap<u32, Counters>,
     latest: BTreeMap<u32, Counters>,
+    threads: ThreadMeter,
     rss_bytes_max: u64,
     disk_bytes_held_max: u64,
     link_bytes_at_start: Option<(Instant, [u64; 2])>,
@@ -45,6 +48,7 @@ impl Meter {
             lab,
             at_start: [].into(),
             latest: [].into(),
+            threads: ThreadMeter::default(),
             rss_bytes_max: 0,
             disk_bytes_held_max: 0,
             link_bytes_at_start: None,
@@ -55,6 +59,7 @@ impl Meter {
     pub fn restart(&mut self) {
         self.sample();
         self.at_start = self.latest.clone();
+        self.threads.restart();
         self.link_bytes_at_start = self.link_bytes().map(|bytes| (Instant::now(), bytes));
     }
 
@@ -69,8 +74,12 @@ impl Meter {
     }
 
     pub fn sample(&mut self) {
-        let processes =
-            State::load(self.lab.directory()).map(|state| state.processes).unwrap_or_default();
+        let state = State::load(self.lab.directory());
+        let (processes, relay) = state.map(|it| (it.processes, it.relay)).unwrap_or_default();
+        let machines = processes.iter().map(|(machine, it)| (machine.to_string(), it));
+        let named = machines.chain(relay.iter().map(|it| ("relay".to_owned(), it)));
+        let running = named.filter(|(_, it)| it.is_running()).map(|(name, it)| (name, it.pid));
+        self.threads.sample(running.chain([("load".to_owned(), std::process::id())]));
         for process in processes.values().filter(|process| process.is_running()) {
             let Ok(entry) = procfs::process::Process::new(process.pid as i32) else { continue };
             let Ok(stat) = entry.stat() else { continue };
@@ -96,6 +105,7 @@ impl Meter {
             rss_bytes_max: self.rss_bytes_max,
             disk_bytes_held_max: self.disk_bytes_held_max,
             link_mbit_per_s: self.link_mbit_per_s(),
+            threads: self.threads.loads(),
         }
     }
 }

@@ -99,7 +99,7 @@ impl History {
             && let PaymentCall::Begin(step) = attempt.call
         {
             self.name(step.payment.debit);
-            self.name(step.payment.legs.first().credit);
+            step.payment.legs.as_slice().iter().for_each(|leg| self.name(leg.credit));
         }
         self.holds.record(event);
         if let Event::Page(page) = event {

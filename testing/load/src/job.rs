@@ -51,8 +51,12 @@ impl Job {
     }
 
     pub fn is_new_transfer(&self) -> bool {
-        matches!(self.request, Request::Transfer(_) | Request::Step(_, Step::Hold(_)))
+        matches!(self.request, Request::Transfer(_) | Request::Step(_, Step::Hold(..)))
             && !self.is_repeat
+    }
+
+    pub(crate) fn is_follow_up(&self) -> bool {
+        matches!(self.request, Request::Step(_, Step::FollowUp(_)))
     }
 
     /// Returns the account whose bank sends the request.
@@ -60,7 +64,7 @@ impl Job {
         match self.request {
             Request::Transfer(transfer)
             | Request::Lookup(transfer)
-            | Request::Step(transfer, Step::Hold(_)) => transfer.debit,
+            | Request::Step(transfer, Step::Hold(..)) => transfer.debit,
             Request::Step(transfer, _) => transfer.credit,
             Request::Balance(account) => account,
         }

@@ -38,7 +38,7 @@ mod timer;
 mod worker;
 mod workload;
 
-pub use confirmed::{Fate, Step, holds_with_one_expiry};
+pub use confirmed::{HoldFigures, Step, Term, holds_with_one_expiry};
 pub use connections::Protocol;
 pub use distributed::{Generators, Share, SharedSettings, join};
 pub use flood::{Flood, FloodFigures};

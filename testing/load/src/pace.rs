@@ -22,6 +22,8 @@ pub struct Pace {
     /// A job that is due in this span, and is refused as overloaded, as rate limited or for lack of
     /// space, is put off.
     pub(crate) surge: Range<Duration>,
+    /// The workers also send the payees' answers to the holds that [`crate::Readers`] find in the feeds.
+    pub(crate) has_payees: bool,
 }
 
 impl Pace {
@@ -30,7 +32,8 @@ impl Pace {
     pub fn equivalent_rate(rate: u64, shape: Shape, protocol: Protocol) -> u64 {
         let requests = |shape: Shape| {
             let others = [shape.reads_percent, shape.lookups_percent, shape.resubmissions_percent];
-            1.0 + others.map(share).iter().sum::<f64>() + share(shape.hedged_percent)
+            let steps = if shape.confirmed { 2.0 } else { 1.0 };
+            steps + others.map(share).iter().sum::<f64>() + share(shape.hedged_percent)
         };
         let cost = if protocol == Protocol::Grpc { 1.0 } else { 2.0 };
         (rate as f64 * cost * (requests(shape) / requests(Shape::CONTRACT)).max(1.0)) as u64
@@ -42,11 +45,21 @@ impl Pace {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let workers = (rate.div_ceil(TRANSFERS_PER_WORKER) as usize).min(cores * 3 / 8).max(1);
         let window = (4 * rate as usize / workers).clamp(1 << 12, 1 << 17);
-        Self { workers, window, give_up_after: OUTAGE_TIMEOUT, surge: Range::default() }
+        Self {
+            workers,
+            window,
+            give_up_after: OUTAGE_TIMEOUT,
+            surge: Range::default(),
+            has_payees: false,
+        }
     }
 
     pub fn with_surge(self, surge: Range<Duration>) -> Self {
         Self { surge, ..self }
+    }
+
+    pub fn with_payees(self, has_payees: bool) -> Self {
+        Self { has_payees, ..self }
     }
 
     /// Like `open_loop`, but uses more cores, for a machine that runs no node.

@@ -37,6 +37,8 @@ pub struct Population {
     /// Each bank, with the cumulative share of the accounts that it and the banks before it hold,
     /// out of 2^64.
     banks: Arc<[(MemberId, u64)]>,
+    /// The index of the account into which each bank takes fees, if it has an ordinary account.
+    fee_accounts: Arc<OnceLock<Vec<Option<u64>>>>,
     /// When the first time-ordered ID was drawn. Every copy of a workload stamps its IDs from this.
     pub(crate) first_stamped: Arc<OnceLock<SystemTime>>,
 }
@@ -60,6 +62,7 @@ impl Population {
             stride: 1,
             len,
             banks,
+            fee_accounts: Arc::default(),
             first_stamped: Arc::default(),
         }
     }
@@ -68,7 +71,14 @@ impl Population {
     pub fn shaped(self, shape: Shape) -> Self {
         let stride = if shape.structured { ROUND_NUMBER } else { 1 };
         let first_number = self.first_number.next_multiple_of(stride);
-        Self { shape, stride, first_number, banks: Self::banks(shape.banks), ..self }
+        Self {
+            shape,
+            stride,
+            first_number,
+            banks: Self::banks(shape.banks),
+            fee_accounts: Arc::default(),
+            ..self
+        }
     }
 
     fn banks(count: u8) -> Arc<[(MemberId, u64)]> {
@@ -126,6 +136,30 @@ impl Population {
         }
         let draw = scramble(self.seed, index);
         self.banks.partition_point(|&(_, share)| share < draw).min(self.banks.len() - 1)
+    }
+
+    pub(crate) fn bank_of(&self, account: AccountId) -> usize {
+        self.bank(self.index(account))
+    }
+
+    /// Returns the first account from `index` on, going round in `range`, whose bank is wanted. It is
+    /// `index` itself if there is none.
+    pub(crate) fn next_where(
+        &self,
+        index: u64,
+        range: Range<u64>,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> u64 {
+        let mut round = (index..range.end).chain(range.start..index);
+        round.find(|&it| is_wanted(self.bank(it))).unwrap_or(index)
+    }
+
+    /// Returns the account into which the bank of this account takes fees.
+    pub(crate) fn fee_account(&self, of: AccountId) -> Option<AccountId> {
+        let last_of = |bank| (0..self.first_thin()).rfind(|&index| self.bank(index) == bank);
+        let indexes =
+            self.fee_accounts.get_or_init(|| (0..self.banks.len()).map(last_of).collect());
+        indexes[self.bank_of(of)].map(|index| self.account(index))
     }
 
     /// Returns an account in `range` that is close to `index` and at the same bank as `other`, or

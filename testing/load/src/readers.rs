@@ -4,22 +4,23 @@
 //! lookups are aimed at transfers that are just being decided, which is when a false "unknown" is
 //! most likely.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use checker::{Event, Found, Lookup};
+use checker::{Event, Found, Lookup, StepLookup};
 use client::{Client, Options, ReadError};
 use config::{Cluster, Site};
-use model::{MemberId, Transfer};
+use model::{MemberId, Notice, Transfer};
 use service::{Call, Caller, Cursor, FeedQuery, PAGE_MAX};
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
-use crate::run::{Clock, await_acceptance};
+use crate::run::{Clock, await_acceptance, lock};
+use crate::stream::Shared;
 use crate::{Job, Load, Population, Request, Stream};
 
 const LOOKUP_GAP: Duration = Duration::from_millis(5);
@@ -45,6 +46,7 @@ struct ReaderState {
     clock: Clock,
     events: mpsc::Sender<Event>,
     at_rest: Arc<AtomicBool>,
+    stream_of_payees: Arc<Mutex<Weak<Shared>>>,
 }
 
 impl Readers {
@@ -59,17 +61,22 @@ impl Readers {
             load.endpoints.callers.iter().enumerate().map(client).collect::<Result<_>>()?;
         let (events, mut to_record) = mpsc::channel(EVENTS_MAX);
         let (population, clock, load) = (load.population.clone(), load.clock, load.clone());
-        let state = ReaderState { clients, population, clock, events, at_rest: Arc::default() };
-        let recorder = std::thread::spawn(move || {
+        let (at_rest, stream_of_payees) = (Arc::default(), load.stream_of_payees.clone());
+        let state = ReaderState { clients, population, clock, events, at_rest, stream_of_payees };
+        let recorder = std::thread::Builder::new().name("load-pages".into()).spawn(move || {
             let mut events = Vec::new();
             // It sleeps between batches, so that the readers do not have to wake it for every page.
             while to_record.blocking_recv_many(&mut events, EVENTS_MAX) > 0 {
                 load.record_events(events.drain(..));
                 std::thread::sleep(Duration::from_millis(20));
             }
-        });
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        })?;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads((cores / 8).max(2))
+            .thread_name("load-feeds")
+            .enable_all()
+            .build()?;
         let (mut followers, (behind, mut caught_up)) = (JoinSet::new(), mpsc::channel(1));
         for (member, (_, client)) in Population::members().zip(state.clients.iter()) {
             followers.spawn_on(
@@ -134,6 +141,7 @@ impl ReaderState {
             quiet_pages = if was_at_rest && is_quiet { quiet_pages + 1 } else { 0 };
             page.postings.retain(|posting| self.population.has(posting.account));
             page.notices.retain(|notice| self.population.has(notice.account));
+            self.show_to_payee(&page.notices);
             let is_last = quiet_pages == 2;
             self.events.send(Event::page(member, number, self.clock.now(), &page, is_last)).await?;
             if is_last {
@@ -141,6 +149,15 @@ impl ReaderState {
             }
         }
         Ok(())
+    }
+
+    fn show_to_payee(&self, notices: &[Notice]) {
+        let stream = lock(&self.stream_of_payees).upgrade().filter(|_| !notices.is_empty());
+        if let Some(stream) = stream
+            && let Some(payees) = &stream.payees
+        {
+            payees.read(notices, stream.start().elapsed());
+        }
     }
 
     async fn look_up_some(self, jobs: impl Iterator<Item = Job>, start: Instant) {
@@ -167,14 +184,19 @@ impl ReaderState {
 
     /// Looks a transfer up as its payer, its payee, or a random caller.
     async fn look_up(&self, Transfer { id, debit, credit, .. }: Transfer) {
-        let [payer, payee] =
-            [debit, credit].map(|account| self.population.bank(self.population.index(account)));
+        let [payer, payee] = [debit, credit].map(|account| self.population.bank_of(account));
         let banks = [payer, payee, rand::random_range(0..self.clients.len())];
         let (caller, client) = &self.clients[banks[rand::random_range(0..banks.len())]];
         let sent = self.clock.now();
-        if let Some(found) = client.call(Call::Lookup(id)).await.ok().as_ref().and_then(Found::of) {
-            let lookup = Lookup { caller: *caller, id, sent, answered: self.clock.now(), found };
-            let _ = self.events.send(Event::Lookup(lookup)).await;
-        }
+        let Ok(reply) = client.call(Call::Lookup(id)).await else { return };
+        let (caller, answered) = (*caller, self.clock.now());
+        let event = match Found::of(&reply) {
+            Some(found) => Event::Lookup(Lookup { caller, id, sent, answered, found }),
+            None if let Some(it) = StepLookup::of(caller, id, sent..answered, &reply) => {
+                Event::StepLookup(it.into())
+            }
+            None => return,
+        };
+        let _ = self.events.send(event).await;
     }
 }

@@ -93,6 +93,7 @@ fn began_before(event: &Event, end: Time) -> bool {
         Event::Attempt(attempt) => attempt.sent < end,
         Event::Fault(at, _) => *at < end,
         Event::Lookup(lookup) => lookup.sent < end,
+        Event::StepLookup(lookup) => lookup.sent < end,
         Event::Step(attempt) => attempt.sent < end,
         Event::Admin(_) | Event::WholeLedger | Event::Page(_) | Event::StepPage(_) => false,
     }

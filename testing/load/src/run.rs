@@ -2,7 +2,7 @@
 //! have any number of streams.
 
 use std::fs::File;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +17,7 @@ use uuid::Uuid;
 use crate::connections::Endpoints;
 use crate::history::History;
 use crate::pace::OUTAGE_TIMEOUT;
+use crate::stream::Shared;
 use crate::{Latencies, Pace, Population, Protocol, Share, Stream};
 
 /// The clock on which all the times in a history are measured.
@@ -49,6 +50,8 @@ pub struct Load {
     pub(crate) endpoints: Arc<Endpoints>,
     pub(crate) placement: Option<Placement>,
     pub(crate) clock: Clock,
+    /// The stream whose workers send the payees' answers.
+    pub(crate) stream_of_payees: Arc<Mutex<Weak<Shared>>>,
     history: Arc<Mutex<Option<History>>>,
     for_first_generator: Option<Arc<Mutex<Kept>>>,
 }
@@ -95,6 +98,7 @@ impl Load {
             population,
             placement: cluster.placement().ok(),
             clock: Clock(Instant::now()),
+            stream_of_payees: Arc::default(),
             history: Arc::new(Mutex::new(history)),
             for_first_generator,
         })

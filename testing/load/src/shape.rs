@@ -13,6 +13,8 @@ pub struct Shape {
     pub payees: Accounts,
     pub hot_debit_percent: u8,
     pub hot_credit_percent: u8,
+    /// The share of credits that go to the first bank, which then has the hot creditor.
+    pub largest_bank_credit_percent: Option<u8>,
     pub funds: Funds,
     /// The share of transfers whose amount is more than any account holds.
     pub unaffordable_percent: u8,
@@ -118,6 +120,7 @@ impl Shape {
         payees: Accounts::Zipf,
         hot_debit_percent: 15,
         hot_credit_percent: 25,
+        largest_bank_credit_percent: None,
         funds: Funds::Ample,
         unaffordable_percent: 5,
         structured: false,
@@ -140,6 +143,20 @@ impl Shape {
         let [payers, payees] = [Accounts::Uniform; 2];
         Self { payers, payees, funds: Funds::NearLimits, unaffordable_percent: 0, ..self }
             .without_hot_accounts()
+    }
+
+    /// Returns the same shape as a scheme for instant payments has it. One second in ten has half as many
+    /// payments again as the mean.
+    pub const fn confirmed(self) -> Self {
+        let (period, len) = (Duration::from_secs(10), Duration::from_secs(1));
+        let arrivals = Arrivals::Peaks { period, len, percent: 15 };
+        Self {
+            confirmed: true,
+            largest_bank_credit_percent: Some(40),
+            lookups_percent: 5,
+            arrivals,
+            ..self
+        }
     }
 
     pub(crate) const fn without_hot_accounts(self) -> Self {

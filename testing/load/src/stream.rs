@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use std::{io, panic};
 
 use anyhow::{Context, Result};
-use checker::{Answer, Attempt, Event, Lookup, Request, StepAttempt, Time};
+use checker::{Answer, Attempt, Event, Lookup, Request, StepAttempt, StepLookup, Time};
 
-use crate::confirmed::Handover;
+use crate::confirmed::Payees;
 use crate::connections::Endpoints;
 use crate::run::{Clock, lock};
 use crate::worker::Worker;
@@ -35,6 +35,7 @@ pub(crate) enum Note {
     Drawn(Duration),
     Attempt(Attempt),
     Lookup(Lookup),
+    StepLookup(Box<StepLookup>),
     /// An attempt at a step, and the gist of its reply.
     Step(Box<StepAttempt>, Option<(Time, Answer)>),
     /// A job has its final answer, or has been given up.
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     pub endpoints: Arc<Endpoints>,
     pub clock: Clock,
     pub pace: Pace,
+    pub payees: Option<Payees>,
     start: OnceLock<Instant>,
     end_ns: AtomicU64,
 }
@@ -82,18 +84,21 @@ impl Load {
     ) -> Result<Stream> {
         let (population, endpoints) = (self.population.clone(), self.endpoints.clone());
         let (start, end_ns) = (OnceLock::new(), u64::MAX.into());
-        let shared =
-            Arc::new(Shared { population, endpoints, clock: self.clock, pace, start, end_ns });
+        let payees = pace.has_payees.then(|| Payees::new(population.clone(), pace.workers));
+        let clock = self.clock;
+        let shared = Arc::new(Shared { population, endpoints, clock, pace, payees, start, end_ns });
+        if shared.payees.is_some() {
+            *lock(&self.stream_of_payees) = Arc::downgrade(&shared);
+        }
         let (notes, inbox) = mpsc::sync_channel(NOTE_BATCHES_MAX);
         let connected = Arc::new(Barrier::new(shared.pace.workers + 1));
         let mut workers = Vec::new();
-        for (index, handover) in Handover::for_each_of(shared.pace.workers).into_iter().enumerate()
-        {
+        for index in 0..shared.pace.workers {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
                 .on_thread_park(|| thread::sleep(IDLE_SLEEP))
                 .build()?;
-            let mut worker = Worker::new(shared.clone(), index, handover, notes.clone());
+            let mut worker = Worker::new(shared.clone(), index, notes.clone());
             let (shared, connected, jobs) = (shared.clone(), connected.clone(), jobs.clone());
             workers.push(thread::Builder::new().name(format!("load-{index}")).spawn(
                 move || {
@@ -109,7 +114,8 @@ impl Load {
         waited?;
         let timeline = Arc::new(Mutex::new(Timeline::new(self.placement)));
         let (load, noted, start) = (self.clone(), timeline.clone(), shared.start());
-        let recorder = thread::spawn(move || take_notes(&inbox, &load, &noted, start));
+        let recorder = thread::Builder::new().name("load-notes".into());
+        let recorder = recorder.spawn(move || take_notes(&inbox, &load, &noted, start))?;
         Ok(Stream { shared, timeline, workers, recorder })
     }
 }
@@ -215,10 +221,12 @@ fn take_notes(
                     steps.push(Event::Step(attempt));
                 }
                 Note::Lookup(lookup) => lookups.push(lookup),
+                Note::StepLookup(lookup) => steps.push(Event::StepLookup(lookup)),
                 Note::PutOff(job) => timeline.put_off.push(job),
                 Note::Ended(job, at, answer) => timeline.note_end(&job, at - start, answer),
             }
         }
+        drop(timeline);
         load.record(attempts);
         load.record_lookups(lookups);
         load.record_events(steps.into_iter());

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use checker::{Answer, Time};
-use model::{AccountId, Outcome, Placement};
+use model::{AccountId, FollowUp, Outcome, Placement};
 use serde::{Deserialize, Serialize};
 use service::RetryReason;
 
@@ -55,6 +55,7 @@ struct Slice {
     transfers: Latencies,
     posts: Latencies,
     voids: Latencies,
+    returns: Latencies,
     reads: Latencies,
     repeats: Latencies,
     /// The debit and the credit of some of the new transfers.
@@ -75,6 +76,7 @@ impl Timeline {
             ours.transfers.append(theirs.transfers);
             ours.posts.append(theirs.posts);
             ours.voids.append(theirs.voids);
+            ours.returns.append(theirs.returns);
             ours.reads.append(theirs.reads);
             ours.repeats.append(theirs.repeats);
             ours.sample.extend(theirs.sample);
@@ -122,15 +124,16 @@ impl Timeline {
         let slice = grown_to(&mut self.slices, slice_of(job.due));
         let latencies = match job.request {
             Request::Balance(_) | Request::Lookup(_) => &mut slice.reads,
-            Request::Step(_, Step::Post) => &mut slice.posts,
-            Request::Step(_, Step::Void) => &mut slice.voids,
+            Request::Step(_, Step::FollowUp(FollowUp::Post(_))) => &mut slice.posts,
+            Request::Step(_, Step::FollowUp(FollowUp::Void(_))) => &mut slice.voids,
+            Request::Step(_, Step::FollowUp(FollowUp::Return(..))) => &mut slice.returns,
             _ if job.is_repeat => &mut slice.repeats,
-            Request::Transfer(_) | Request::Step(_, Step::Hold(_)) => &mut slice.transfers,
+            Request::Transfer(_) | Request::Step(_, Step::Hold(..)) => &mut slice.transfers,
         };
         latencies.push(at.saturating_sub(job.due));
 
         let (
-            Request::Transfer(transfer) | Request::Step(transfer, Step::Hold(_)),
+            Request::Transfer(transfer) | Request::Step(transfer, Step::Hold(..)),
             Some(Answer::Decided { outcome, replayed, .. }),
         ) = (job.request, answer)
         else {
@@ -172,6 +175,10 @@ impl Timeline {
 
     pub fn voids(&self, span: Range<Duration>) -> Latencies {
         self.gather(span, |slice| &slice.voids)
+    }
+
+    pub fn returns(&self, span: Range<Duration>) -> Latencies {
+        self.gather(span, |slice| &slice.returns)
     }
 
     /// Returns the latencies of the balance reads and the lookups.
@@ -221,6 +228,18 @@ impl Timeline {
             (0..=end.saturating_sub(window).as_secs_f64().ceil() as u64).map(Duration::from_secs);
         let starts = starts.map(|start| start.min(end.saturating_sub(window)));
         starts.filter_map(|start| kind(self, start..start + window).quantile(0.99)).max()
+    }
+
+    /// A quantile of one kind of job, in each successive `window` until `end`.
+    pub fn by_window(
+        &self,
+        kind: fn(&Self, Range<Duration>) -> Latencies,
+        share: f64,
+        window: Duration,
+        end: Duration,
+    ) -> impl Iterator<Item = Option<Duration>> {
+        let starts = (0..).map(move |number| window * number).take_while(move |&start| start < end);
+        starts.map(move |start| kind(self, start..start + window).quantile(share))
     }
 
     /// The longest part of `span` in which some partition committed nothing, as any client saw it.

@@ -4,19 +4,20 @@
 //! Invariants: every attempt is reported exactly once, whether or not it is answered. Every job
 //! that is drawn is reported exactly once, as ended or as put off. At most `window` jobs are
 //! pending, and the worker stops drawing when it has that many. The jobs that it delays are still
-//! timed from when they were due.
+//! timed from when they were due. Payees' answers are sent whatever the window, since it has bounded
+//! their holds.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use checker::{Answer, Attempt, Found, Lookup, StepAnswer, StepAttempt};
+use checker::{Answer, Attempt, Found, Lookup, StepAnswer, StepAttempt, StepLookup};
 use service::{Batch, Call, Reply, RetryReason};
 use tokio::sync::mpsc;
 
-use crate::confirmed::{Handover, gist};
+use crate::confirmed::{Payees, gist};
 use crate::connections::{ConnectionEvent, Connections, Line};
 use crate::retries::{PendingJob, Retries};
 use crate::stream::{Note, NoteSender, Shared};
@@ -55,7 +56,11 @@ pub(crate) struct Worker {
     /// The first jobs of a batch whose last has not been drawn yet.
     batch: Vec<PendingJob>,
     retries: Retries,
-    handover: Handover,
+    index: usize,
+    /// The payees' answers that have not been sent, by when they are due and a serial number.
+    follow_ups: BTreeMap<(Duration, u64), Job>,
+    follow_up_count: u64,
+    has_drawn_all: bool,
     pending_count: usize,
     last_progress: Instant,
     notes: Vec<Note>,
@@ -63,12 +68,7 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn new(
-        shared: Arc<Shared>,
-        index: usize,
-        handover: Handover,
-        recorder: NoteSender,
-    ) -> Self {
+    pub fn new(shared: Arc<Shared>, index: usize, recorder: NoteSender) -> Self {
         let (sender, events) = mpsc::channel(EVENTS_MAX);
         let (endpoints, place) = (shared.endpoints.clone(), (index, shared.pace.workers));
         Self {
@@ -78,7 +78,10 @@ impl Worker {
             first_tag: 0,
             batch: Vec::new(),
             retries: Retries::new(shared.pace.window),
-            handover,
+            index,
+            follow_ups: BTreeMap::new(),
+            follow_up_count: 0,
+            has_drawn_all: false,
             pending_count: 0,
             last_progress: Instant::now(),
             notes: Vec::new(),
@@ -101,28 +104,28 @@ impl Worker {
         let mut next_tick = start;
         loop {
             let now = Instant::now();
-            let has_work = self.pending_count > 0 || self.next_job(&mut jobs).is_some();
+            let has_work = self.has_work(&mut jobs);
             // Wait for the probes too, because one that is abandoned at the end would count as
             // unanswered.
-            let is_done =
-                !has_work && self.handover.close() && self.in_flight.iter().all(Option::is_none);
+            let is_done = !has_work && self.in_flight.iter().all(Option::is_none);
             if now >= next_tick {
                 self.tick(now, has_work);
                 next_tick = now + TICK;
             }
             let next_retry = self.send_retries(now);
             let next_due = self.send_due(&mut jobs, start, now);
-            if is_done
-                || self.pending_count > 0
-                    && now - self.last_progress > self.shared.pace.give_up_after
-            {
+            let next_follow_up = self.send_follow_ups(start, now);
+            let is_waiting = self.pending_count > 0 || self.has_drawn_all;
+            if is_done || is_waiting && now - self.last_progress > self.shared.pace.give_up_after {
                 break;
             }
-            let wake = [next_retry, next_due].into_iter().flatten().fold(next_tick, Instant::min);
+            let wake = [next_retry, next_due, next_follow_up]
+                .into_iter()
+                .flatten()
+                .fold(next_tick, Instant::min);
             tokio::select! {
                 biased;
                 Some(event) = self.events.recv() => self.handle_event(event),
-                Some(job) = self.handover.inbox.recv() => self.send_follow_up(job),
                 fired = timer.wait_until(wake) => fired?,
             }
         }
@@ -140,34 +143,58 @@ impl Worker {
     }
 
     fn bank(&self, job: &Job) -> usize {
-        self.shared.population.bank(self.shared.population.index(job.owner()))
+        self.shared.population.bank_of(job.owner())
     }
 
     fn line(&self, job: &Job) -> Line {
         Line::of(job, self.bank(job), self.shared.population.shape.clients_per_site.into())
     }
 
-    fn pass_follow_up(&mut self, ended: &Job, answer: Answer, at: Instant) {
-        let (shape, now) = (self.shared.population.shape, at - self.shared.start());
-        let Some(job) = ended.follow_up(answer, now, shape.site_a_percent) else { return };
-        let worker = self.line(&job).worker(job.site, shape, self.shared.pace.workers);
-        if !self.handover.pass(worker, job) {
-            self.notes.push(Note::Ended(job, at, None));
+    fn has_work(&mut self, jobs: &mut Peekable<impl Iterator<Item = Job>>) -> bool {
+        if !self.has_drawn_all && self.next_job(jobs).is_none() {
+            (self.has_drawn_all, self.last_progress) = (true, self.last_progress_or_now());
+            self.shared.payees.iter().for_each(Payees::count_down);
+        }
+        !self.has_drawn_all
+            || self.pending_count + self.follow_ups.len() > 0
+            || self.shared.payees.as_ref().is_some_and(|payees| !payees.have_finished())
+    }
+
+    /// A worker that has had nothing to send has not been waiting for the cluster.
+    fn last_progress_or_now(&self) -> Instant {
+        if self.pending_count == 0 { Instant::now() } else { self.last_progress }
+    }
+
+    fn tell_payees(&self, ended: &Job, reply: Option<&Reply>, at: Instant) {
+        if let Some(payees) = &self.shared.payees {
+            payees.note_ended(ended, reply, at - self.shared.start());
         }
     }
 
-    /// It is sent even if the window is full, since the holds that it follows were bounded by theirs.
-    fn send_follow_up(&mut self, job: Job) {
-        let now = Instant::now();
-        let pending = self.begin(job, self.line(&job), now);
-        self.send(pending, now);
+    fn collect_follow_ups(&mut self) {
+        for job in self.shared.payees.iter().flat_map(|payees| payees.collect(self.index)) {
+            self.follow_up_count += 1;
+            self.follow_ups.insert((job.due, self.follow_up_count), job);
+        }
+    }
+
+    fn send_follow_ups(&mut self, start: Instant, now: Instant) -> Option<Instant> {
+        for _ in 0..BURST_MAX {
+            let first = self.follow_ups.first_entry()?;
+            if start + first.get().due > now {
+                return Some(start + first.get().due);
+            }
+            let job = first.remove();
+            let pending = self.begin(job, self.line(&job), now);
+            self.send(pending, now);
+        }
+        Some(now)
     }
 
     fn begin(&mut self, job: Job, line: Line, now: Instant) -> PendingJob {
-        if self.pending_count == 0 {
-            self.last_progress = now;
-        }
+        self.last_progress = self.last_progress_or_now();
         self.pending_count += 1;
+        self.shared.payees.iter().for_each(|payees| payees.note_drawn(&job));
         self.notes.push(Note::Drawn(now - (self.shared.start() + job.due)));
         PendingJob { job, line, failures: 0, failed_at: None }
     }
@@ -350,7 +377,10 @@ impl Worker {
                         RetryReason::Overloaded | RetryReason::RateLimited | RetryReason::DiskFull,
                     ),
                 )),
-            ) if self.shared.pace.surge.contains(&pending.job.due) => {
+            ) if self.shared.pace.surge.contains(&pending.job.due)
+                && !pending.job.is_follow_up() =>
+            {
+                self.tell_payees(&pending.job, None, Instant::now());
                 self.notes.push(Note::PutOff(Job { batch: None, ..pending.job }));
                 self.pending_count -= 1;
             }
@@ -361,7 +391,7 @@ impl Worker {
                 // A reply that is no answer to a lookup cannot be recorded, so it counts as none.
                 self.notes.push(Note::Ended(pending.job, at, is_noted.then_some(answer)));
                 self.pending_count -= 1;
-                self.pass_follow_up(&pending.job, answer, at);
+                self.tell_payees(&pending.job, reply.map(|(_, reply)| reply), at);
                 self.retries.earn(1);
                 self.last_progress = at;
             }
@@ -389,7 +419,11 @@ impl Worker {
             Request::Transfer(transfer) => checker::Request::Transfer(transfer),
             Request::Balance(account) => checker::Request::Balance(account),
             Request::Lookup(transfer) => {
-                let (answered, found) = (clock.time(reply?.0), Found::of(reply?.1)?);
+                let (answered, reply) = (clock.time(reply?.0), reply?.1);
+                if let Some(lookup) = StepLookup::of(caller, transfer.id, sent..answered, reply) {
+                    return Some(Note::StepLookup(lookup.into()));
+                }
+                let found = Found::of(reply)?;
                 return Some(Note::Lookup(Lookup {
                     caller,
                     id: transfer.id,
@@ -405,6 +439,7 @@ impl Worker {
     fn tick(&mut self, now: Instant, has_work: bool) {
         self.retries.earn(RETRIES_PER_TICK);
         self.time_out(now);
+        self.collect_follow_ups();
         for node in 0..self.shared.endpoints.sites.len() {
             if self.connections.has_fallen_silent(node) {
                 self.reroute_from(node, now);
@@ -472,12 +507,12 @@ impl Worker {
         let now = Instant::now();
         if self.pending_count > 0 {
             self.shared.stop();
+            self.shared.payees.iter().for_each(Payees::abandon);
         }
         while let Some(pending) = self.retries.pop().or_else(|| self.batch.pop()) {
             self.notes.push(Note::Ended(pending.job, now, None));
         }
-        self.handover.inbox.close();
-        while let Ok(job) = self.handover.inbox.try_recv() {
+        while let Some((_, job)) = self.follow_ups.pop_first() {
             self.notes.push(Note::Ended(job, now, None));
         }
         while let Some((job, line)) = self.next_job(&mut jobs) {

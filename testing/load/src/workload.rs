@@ -267,7 +267,7 @@ impl Workload {
             (_, Relation::PassedOn) if !is_last => self.thin_account_after(debit, group),
             _ if payer == Payer::Funder => hot_debtor,
             _ if pays_hot => hot_creditor,
-            _ => self.account_but(payees, debit),
+            _ => self.ordinary_payee(debit),
         };
         let credit = if credit == debit { self.account_but(payees, debit) } else { credit };
         let amount = match (previous, group.relation) {
@@ -277,6 +277,17 @@ impl Workload {
             _ => self.amount(payer, pays_hot),
         };
         Payment { payer, debit, credit, amount }
+    }
+
+    fn ordinary_payee(&mut self, debit: u64) -> u64 {
+        let Shape { payees, hot_credit_percent, largest_bank_credit_percent, .. } =
+            self.population.shape;
+        let any = self.account_but(payees, debit);
+        let Some(percent) = largest_bank_credit_percent else { return any };
+        let hot = share(hot_credit_percent);
+        let is_at_largest = self.random.random::<f64>() * (1.0 - hot) < share(percent) - hot;
+        self.population
+            .next_where(any, 0..self.population.accounts(), |it| (it == 0) == is_at_largest)
     }
 
     fn payer(&mut self) -> Payer {
@@ -314,7 +325,12 @@ impl Workload {
         let first_thin = self.population.first_thin();
         let thin = |draw| first_thin + draw % (self.population.accounts() - first_thin);
         let is_ordinary = self.population.shape.funds == Funds::Ample;
-        (if is_ordinary { draw % first_thin } else { thin(draw) }, thin(draw.rotate_left(32)))
+        let mut creditor = thin(draw.rotate_left(32));
+        if self.population.shape.largest_bank_credit_percent.is_some() {
+            let all_thin = first_thin..self.population.accounts();
+            creditor = self.population.next_where(creditor, all_thin, |bank| bank == 0);
+        }
+        (if is_ordinary { draw % first_thin } else { thin(draw) }, creditor)
     }
 
     fn account_but(&mut self, accounts: Accounts, excluded: u64) -> u64 {
@@ -382,7 +398,11 @@ impl Iterator for Workload {
                 if let (Request::Transfer(transfer), false) = (job.request, job.is_repeat) {
                     self.remember(transfer);
                 }
-                return Some(if self.population.shape.confirmed { job.confirmed() } else { job });
+                return Some(if self.population.shape.confirmed {
+                    job.confirmed(&self.population)
+                } else {
+                    job
+                });
             }
             self.draw();
         }

@@ -60,6 +60,9 @@ pub struct Args {
     /// compare their wait with one transfer's. The target is at most five times
     #[arg(long, value_name = "KIND", conflicts_with = "join", value_parser = ["ordered", "independent"])]
     payrolls: Option<String>,
+    /// Run the lab with this program, such as an earlier release, to compare it under the same load
+    #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
+    program: Option<PathBuf>,
     /// Divide the rate among this many load generators: this one, and others started with --join
     #[arg(long, value_name = "N", requires_all = ["cluster", "listen"], help_heading = SEVERAL)]
     #[arg(conflicts_with = "confirmed", value_parser = value_parser!(u16).range(1..=256))]
@@ -187,10 +190,10 @@ struct Traffic {
     ids: String,
     // This measures payments that their payees confirm, which take two steps each. It is off because
     // the contract workload has none. Turn it on after a change to holds or feeds. See
-    // journal/decisions/264-timing-confirmed-payments.md.
-    /// Hold every transfer, and let its payee post it, with 1% voided and 1% left to expire. The targets
-    /// are a p99 of 20 ms for each step, and of 50 ms from sending a hold to the payee's feed
-    #[arg(long, conflicts_with_all = ["protocol", "named", "batch"])]
+    // journal/decisions/1200-payees-that-take-their-time.md.
+    /// Hold every transfer, and let its payee answer 50 ms to 5 s after its live feed shows it. The
+    /// targets are a p99 of 20 ms for each step, and of 50 ms from a step to the other party's feed
+    #[arg(long, conflicts_with_all = ["named", "batch"])]
     confirmed: bool,
 }
 
@@ -215,9 +218,9 @@ impl Traffic {
             burst: self.burst,
             structured: self.structured,
             ordered_ids,
-            confirmed: self.confirmed,
             ..load::Shape::CONTRACT
         };
+        let shape = if self.confirmed { shape.confirmed() } else { shape };
         if self.near_limits { shape.near_limits() } else { shape }
     }
 }
@@ -230,7 +233,7 @@ fn shapes() -> Report {
 }
 
 pub fn run(
-    Args { run, list_shapes, flood, payrolls, generators, listen, join }: Args,
+    Args { mut run, list_shapes, flood, payrolls, program, generators, listen, join }: Args,
 ) -> Result<Report> {
     if list_shapes {
         return Ok(shapes());
@@ -248,6 +251,7 @@ pub fn run(
         TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"))
     };
     let others = listen.map(bind).transpose()?.zip(generators);
+    run.older = program;
     run.perform(false, |mut testbed| {
         others
             .map(|(port, generators)| testbed.gather_generators(&port, generators))

@@ -43,9 +43,12 @@ fn confirmed_payments_end_once_through_the_loss_of_a_site() {
     let count = |name: &str| report["verdict"]["checked"][name].as_u64().unwrap();
     let endings = ["holds_posted", "holds_voided", "holds_expired"].map(count);
     assert!(!endings.contains(&0) && count("holds") == endings.iter().sum::<u64>(), "{report:#}");
-    assert_eq!(count("references"), 4 * count("holds"), "{report:#}");
+    assert!(count("references") > 3 * count("holds") && count("linked") > 0, "{report:#}");
+    assert!(count("returns") > 0 && count("lookups") > count("lookups_of_nothing"), "{report:#}");
     assert_eq!(count("accounts_reconciled"), count("accounts_moved"), "{report:#}");
-    for figure in ["hold_p99_ms", "post_p99_ms", "void_p99_ms", "hold_to_feed_p99_ms"] {
+    for figure in
+        ["hold_p99_ms", "post_p99_ms", "void_p99_ms", "hold_to_feed_p99_ms", "post_to_feed_p99_ms"]
+    {
         assert!(report[figure].is_f64(), "{report:#}");
     }
 }

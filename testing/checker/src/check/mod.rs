@@ -42,7 +42,9 @@ use self::queries::Queries;
 use self::reads::Read;
 use self::shards::Shards;
 use self::times::Times;
-use crate::{AdminAttempt, Answer, Attempt, Event, Page, Promise, Request, Time, Verdict};
+use crate::{
+    AdminAttempt, Answer, Attempt, Event, Page, Promise, Request, StepLookup, Time, Verdict,
+};
 
 type Submissions = Shards<Vec<Submission>>;
 
@@ -76,6 +78,10 @@ impl Checker {
                 self.verdict.checked.attempts += 1;
                 self.verdict.checked.inconclusive += u64::from(attempt.answer.is_none());
                 self.payments.record_attempt(**attempt);
+            }
+            Event::StepLookup(lookup) => {
+                self.verdict.checked.lookups += 1;
+                self.payments.record_lookup(StepLookup::clone(lookup));
             }
             Event::Fault(at, fault) => self.link_changes.extend(LinkChange::of(*at, fault)),
         }

@@ -4,7 +4,7 @@
 //! of 20, and pays account 2 of member 8. Fees go to account 3.
 
 use meridian_checker::Promise::{
-    self, Answers, Feeds, P2, P3, P4, P5, P6, P8, P9, P10, P11, P12, P13,
+    self, Answers, Feeds, Lookups, P2, P3, P4, P5, P6, P8, P9, P10, P11, P12, P13,
 };
 use meridian_checker::{Event, Verdict, read_lines, write_line};
 use serde_json::{Value, json};
@@ -287,4 +287,29 @@ fn a_hold_explains_an_overflow_only_from_rules_5() {
         let verdict = checker.verdict();
         assert_eq!(verdict.violations(), violations, "{verdict:?}");
     }
+}
+
+#[test]
+fn a_lookup_shows_the_parties_the_true_steps_that_were_known() {
+    let look_up = |promises: &[Promise], plant: fn(&mut Value)| {
+        breaks(promises, "", |lines| {
+            let mut steps = json!([lines[HOLD]["answer"], lines[POST]["answer"]]);
+            for step in steps.as_array_mut().unwrap() {
+                step.as_object_mut().unwrap().remove("at");
+            }
+            let terms = &lines[HOLD]["call"];
+            let mut lookup = json!({ "event": "step_lookup", "caller": 7, "id": ID, "sent": 41, "at": 45, "terms": terms, "steps": steps });
+            plant(&mut lookup);
+            lines.push(lookup);
+        });
+    };
+    look_up(&[], |_| {});
+    look_up(&[], |it| it["caller"] = json!(8));
+    look_up(&[Lookups], |it| it["caller"] = json!(9));
+    look_up(&[Lookups], |it| it["terms"]["begin"]["reference"] = json!("INV 8"));
+    look_up(&[Lookups], |it| it["steps"][1]["amount"] = json!("59"));
+    look_up(&[Lookups], |it| it["steps"][1]["time_unix_ms"] = json!(601));
+    look_up(&[Lookups], |it| it["steps"].as_array_mut().unwrap().truncate(1));
+    look_up(&[Lookups], |it| (it["sent"], it["at"]) = (json!(21), json!(25)));
+    look_up(&[P2], |it| it["id"] = json!(Uuid::from_u128(2)));
 }

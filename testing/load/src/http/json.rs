@@ -2,6 +2,8 @@
 //!
 //! The reading follows `proto/openapi.json`, and shares none of the code with which a node writes.
 
+mod payments;
+
 use std::borrow::Cow;
 use std::io::Write;
 use std::time::UNIX_EPOCH;
@@ -41,6 +43,7 @@ pub(super) fn request(call: &Call) -> (Cow<'static, str>, Option<Vec<u8>>) {
             body.extend(b"]}");
             "/v1/transfers/batch"
         }
+        Call::Payment(call) => return payments::request(call),
         _ => unreachable!("the workload makes no such call"),
     };
     (path.into(), Some(body))
@@ -69,6 +72,18 @@ struct Fields<'a> {
     balance: Option<&'a str>,
     overdraft_limit: Option<&'a str>,
     status: Option<AccountStatus>,
+    step: Option<u8>,
+    expires: Option<&'a str>,
+    reference: Option<String>,
+    deadline: Option<&'a str>,
+    hold_seconds: Option<u32>,
+    linked: Option<Vec<Fields<'a>>>,
+    steps: Option<Vec<Fields<'a>>>,
+    kind: Option<&'a str>,
+    code: Option<&'a str>,
+    return_id: Option<&'a str>,
+    state: Option<&'a str>,
+    returned: Option<&'a str>,
 }
 
 pub(super) fn reply(call: &Call, status: StatusCode, body: &[u8]) -> Reply {
@@ -91,6 +106,8 @@ fn read(call: &Call, status: u16, fields: Fields) -> Option<Reply> {
             let replies = results.iter().zip(transfers).map(|(result, it)| result.result(it.id));
             Reply::Batch(replies.collect::<Option<_>>()?)
         }
+        (Call::Payment(call), ..) => fields.step_reply(call.id(), status)?,
+        (Call::Lookup(_), 200, _) if fields.hold_seconds.is_some() => fields.history()?,
         (Call::Balance(_), 200, _) => Reply::Account(fields.account()?.into()),
         (Call::Balance(_), 404, Some("unknown_account")) => Reply::UnknownAccount,
         (Call::Lookup(_), 200, _) => Reply::Decision(fields.decision()?.into()),
@@ -150,9 +167,13 @@ impl Fields<'_> {
     }
 
     fn time(&self) -> Option<Timestamp> {
-        let time = humantime::parse_rfc3339(self.time?).ok()?.duration_since(UNIX_EPOCH).ok()?;
-        Some(Timestamp(time.as_millis() as u64))
+        timestamp(self.time?)
     }
+}
+
+fn timestamp(text: &str) -> Option<Timestamp> {
+    let time = humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok()?;
+    Some(Timestamp(time.as_millis() as u64))
 }
 
 #[cfg(test)]

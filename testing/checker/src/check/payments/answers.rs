@@ -9,8 +9,8 @@ use service::PaymentCall;
 
 use super::story::{Step, Story};
 use super::{Breach, Judge, require};
-use crate::Promise::{self, Answers, Lookups, P2, Recording};
-use crate::{Found, StepAnswer, StepAttempt, event};
+use crate::Promise::{self, Answers, P2, Recording};
+use crate::{StepAnswer, StepAttempt, event};
 
 fn describe(&StepAttempt { caller, call, sent, answer, .. }: &StepAttempt) -> impl fmt::Display {
     fmt::from_fn(move |formatter| {
@@ -72,11 +72,7 @@ impl Story<'_> {
                 self.require_of(attempt, self.may_answer(attempt, asked, answer), promise)?;
             }
         }
-        let Some(known) = self.steps.iter().map(|it| it.shown.seen).min() else { return Ok(()) };
-        self.history.lookups.iter().try_for_each(|lookup| {
-            let how = format_args!("it was known at {known}, and yet there was {lookup:?}");
-            require(lookup.found != Found::Nothing || lookup.sent <= known, Lookups, how)
-        })
+        Ok(())
     }
 
     fn may_answer(&self, attempt: &StepAttempt, asked: FollowUp, answer: StepAnswer) -> bool {

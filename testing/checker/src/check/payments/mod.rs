@@ -7,6 +7,7 @@
 mod answers;
 mod effects;
 mod feeds;
+mod lookups;
 mod sightings;
 mod story;
 
@@ -26,7 +27,7 @@ use super::ids::{Submission, Told};
 use super::shards::Shards;
 use super::take_while;
 use super::times::Times;
-use crate::{Lookup, Page, Promise, StepAnswer, StepAttempt, Time, Verdict};
+use crate::{Lookup, Page, Promise, StepAnswer, StepAttempt, StepLookup, Time, Verdict};
 
 /// A hold may expire while nothing is in flight. A feed that has ended must have only the expiries
 /// that were due this long before its end.
@@ -44,6 +45,7 @@ pub(super) struct PaymentShard {
     notices: Vec<SeenNotice>,
     postings: Vec<SeenPosting>,
     lookups: Vec<Lookup>,
+    finds: Vec<StepLookup>,
 }
 
 #[derive(Debug)]
@@ -62,6 +64,8 @@ struct IdHistory<'a> {
     notices: &'a [SeenNotice],
     postings: &'a [SeenPosting],
     lookups: &'a [Lookup],
+    /// The lookups that showed the payment's steps.
+    finds: &'a [StepLookup],
 }
 
 /// What the checks of all payments share.
@@ -89,6 +93,10 @@ impl Breach {
 impl Payments {
     pub fn record_attempt(&mut self, attempt: StepAttempt) {
         self.shards.of(attempt.call.id().0).attempts.push(attempt);
+    }
+
+    pub fn record_lookup(&mut self, lookup: StepLookup) {
+        self.shards.of(lookup.id.0).finds.push(lookup);
     }
 
     pub fn record_page(&mut self, page: &Page, notices: &[Notice]) {
@@ -156,18 +164,22 @@ impl Judge {
         shard.notices.sort_unstable_by_key(|it| it.notice.hold.transfer);
         shard.postings.sort_unstable_by_key(|it| it.posting.transfer);
         shard.lookups.sort_unstable_by_key(|it| it.id);
+        shard.finds.sort_unstable_by_key(|it| it.id);
         let (mut attempts, mut notices) = (&*shard.attempts, &*shard.notices);
-        let (mut postings, mut lookups) = (&*shard.postings, &*shard.lookups);
+        let (mut postings, mut lookups, mut finds) =
+            (&*shard.postings, &*shard.lookups, &*shard.finds);
         loop {
             let sent = attempts.first().map(|it| it.call.id());
             let noticed = notices.first().map(|it| it.notice.hold.transfer);
-            let Some(id) = sent.into_iter().chain(noticed).min() else { return };
+            let found = finds.first().map(|it| it.id);
+            let Some(id) = [sent, noticed, found].into_iter().flatten().min() else { return };
             let history = IdHistory {
                 id,
                 attempts: take_while(&mut attempts, |it| it.call.id() == id),
                 notices: take_while(&mut notices, |it| it.notice.hold.transfer == id),
                 postings: take_while(&mut postings, |it| it.posting.transfer == id),
                 lookups: take_while(&mut lookups, |it| it.id == id),
+                finds: take_while(&mut finds, |it| it.id == id),
             };
             cuts.observe_steps(history.attempts);
             let (stories, mut unended) = (self.stories(history), None);
@@ -215,7 +227,9 @@ impl Judge {
         }
         let (sightings, mut stories, mut breach) = (sightings::of(history), Vec::new(), None);
         let is_conflict = |it: &StepAttempt| matches!(it.answer, Some((_, StepAnswer::Conflict)));
-        let is_taken = !sightings.is_empty() || history.attempts.iter().any(is_conflict);
+        let is_taken = !sightings.is_empty()
+            || !history.finds.is_empty()
+            || history.attempts.iter().any(is_conflict);
         let how = format_args!("its ID is taken, though no entitled caller began it");
         require(!is_taken || !candidates.is_empty(), Promise::P2, how)?;
         for terms in candidates {

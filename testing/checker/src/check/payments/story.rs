@@ -59,6 +59,7 @@ impl<'a> Story<'a> {
         story.check_ending()?;
         story.check_returns()?;
         story.check_answers()?;
+        story.check_lookups()?;
         story.check_postings()?;
         story.check_notices()?;
         Ok(story)
