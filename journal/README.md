@@ -910,7 +910,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [replication-1023](bugs/replication-1023-a-check-counted-the-lost-sites-voters.md) | The simulator's check of the witness gate counted the lost site's voters | Fixed |
 | [replication-1024](bugs/replication-1024-a-shrink-overtook-the-naming-of-the-heir.md) | The voters shrank before the heir was named | Fixed |
 | [replication-1025](bugs/replication-1025-a-stored-loss-was-read-one-byte-early.md) | A stored finding of a loss was read one byte early | Fixed |
-| [replication-1161](bugs/replication-1161-a-standby-machine-that-is-behind-ends-the-wait.md) | A standby's machine that is empty or behind ends the wait after a full stop | Open |
+| [replication-1161](bugs/replication-1161-a-standby-machine-that-is-behind-ends-the-wait.md) | A standby's machine that is empty or behind ends the wait after a full stop | Fixed |
 | [replication-1172](bugs/replication-1172-a-restart-of-the-witness-stranded-a-handover.md) | A restart of the witness stranded a handover | Fixed |
 | [replication-1173](bugs/replication-1173-the-status-promises-a-handover-to-a-split-site.md) | The status promises a handover to a site whose machines are cut from each other | Open |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |

@@ -3,11 +3,14 @@
 //! If every node has restarted, every disk may be an earlier copy, and no node could tell. Only those who were told of
 //! the later transfers can: the followers of feeds, and a standby. So the ledger at first serves feeds alone, whose
 //! cursors may prove a loss (`gateway::queries::feed`), and it waits until a known standby has said how much it has.
+//! One machine cannot speak for the standby, since it may be empty or behind. So the others of its site are awaited too.
 //!
 //! Invariant: a node answers other calls only once it has waited for both, or has heard from a node that has. So any
 //! data node that runs on spares the others the wait, and no commit ever waits for the standby.
 //!
 //! The archives are compared, and not the epochs, which go on even while nobody is served.
+
+use std::collections::BTreeMap;
 
 use ledger::{ArchiveOffset, Epoch, PartitionId};
 use service::{Mode, StandbyReport, StandbyStop, Status};
@@ -15,7 +18,7 @@ use service::{Mode, StandbyReport, StandbyStop, Status};
 use crate::Time;
 use crate::message::Resumed;
 
-/// Each machine of a standby reports at least twice in this time. The first to be heard may be behind the others.
+/// Each machine of a standby reports at least twice in this time. The first site to be heard may be behind the other.
 const HEAR_STANDBY_FOR: Time = Time::from_millis(500);
 
 /// Which calls a gateway takes.
@@ -55,6 +58,8 @@ pub(crate) struct Resumption {
     standby_ends: Vec<ArchiveOffset>,
     has_standby: bool,
     standby_heard_at: Option<Time>,
+    /// The standby's machines that some report has named, and whether each has reported itself.
+    has_reported: BTreeMap<String, bool>,
     /// The first machine of the standby that has met another history.
     first_to_stop: Option<String>,
     /// Whether operators have said that the disks are the newest. That stands in for a standby that is silent.
@@ -71,6 +76,7 @@ impl Resumption {
             standby_ends: vec![ArchiveOffset(0); partitions],
             has_standby: false,
             standby_heard_at: None,
+            has_reported: BTreeMap::new(),
             first_to_stop: None,
             is_vouched_for: false,
         }
@@ -99,6 +105,12 @@ impl Resumption {
         now: Time,
     ) -> bool {
         self.standby_heard_at.get_or_insert(now);
+        if !self.has_resumed {
+            self.has_reported.insert(report.machine.clone(), true);
+            for neighbour in &report.neighbours {
+                self.has_reported.entry(neighbour.clone()).or_default();
+            }
+        }
         let partitions = report.position.iter().flat_map(|position| &position.partitions);
         for (end, reported) in self.standby_ends.iter_mut().zip(partitions) {
             *end = reported.archive_end.max(*end);
@@ -166,22 +178,33 @@ impl Resumption {
             _ if self.has_resumed || !self.has_standby => None,
             None => (!self.is_vouched_for).then_some(StandbyWait::Unheard),
             Some(_) if is_ahead() => Some(StandbyWait::Ahead),
-            Some(at) => (now < at + HEAR_STANDBY_FOR).then_some(StandbyWait::BeingHeard),
+            Some(at) if now < at + HEAR_STANDBY_FOR => Some(StandbyWait::BeingHeard),
+            Some(_) if self.is_vouched_for => None,
+            Some(_) => self.silent_machines().next().map(|_| StandbyWait::Unheard),
         }
+    }
+
+    fn silent_machines(&self) -> impl Iterator<Item = &str> {
+        self.has_reported.iter().filter(|(_, has)| !**has).map(|(name, _)| name.as_str())
     }
 
     pub fn add_to(&self, status: &mut Status, now: Time) {
         let awaited = match self.standby_wait(now) {
             Some(StandbyWait::Unheard) => {
-                "the standby to say what it has, because every node has restarted. Start it or repair its link, or see \
-                 that every machine has its newest disk, and have two operators run `meridian vouch all`"
+                let silent = Vec::from_iter(self.silent_machines()).join(", ");
+                let silent = if silent.is_empty() { "any of its machines" } else { &silent };
+                format!(
+                    "the standby to say what it has, because every node has restarted, and has not heard from \
+                     {silent}. Start them or repair their link, or see that every machine of the ledger has its \
+                     newest disk, and have two operators run `meridian vouch all`"
+                )
             }
             Some(StandbyWait::Ahead) => {
-                "the ledger to replay as much as the standby has. If it cannot, the standby will stop it"
+                "the ledger to replay as much as the standby has. If it cannot, the standby will stop it".into()
             }
             Some(StandbyWait::BeingHeard) | None => return,
         };
         status.mode = Mode::Unavailable;
-        status.waiting_for.push(awaited.to_owned());
+        status.waiting_for.push(awaited);
     }
 }

@@ -28,6 +28,8 @@ pub struct StandbyReport {
     pub standby: Uuid,
     /// The machine's name in the standby's cluster file.
     pub machine: String,
+    /// The other machines of its site, any of which may have more than it has.
+    pub neighbours: Vec<String>,
     /// The newest cut that it has checked and fsynced. A machine that is still being filled has none.
     pub position: Option<StandbyPosition>,
     /// Why it follows no further.

@@ -23,6 +23,8 @@ scripts![
     follower_stops_a_lone_site_and_the_other_when_it_returns,
     node_that_restarts_alone_does_not_wait_for_followers_or_the_standby,
     ledger_resumes_after_a_full_stop_only_once_its_standby_has_reported,
+    empty_machine_of_the_standby_does_not_speak_for_its_site,
+    operators_who_vouch_for_every_disk_end_the_wait_for_one_machine_of_the_standby,
     operators_who_vouch_for_every_disk_end_the_wait_for_a_silent_standby,
     standby_that_has_more_keeps_the_ledger_from_resuming_and_then_stops_it,
     ledger_that_passes_the_standbys_epoch_with_fewer_records_stops,
@@ -154,8 +156,10 @@ fn tell_every_data_node(
     stopped: Option<StandbyStop>,
 ) {
     world.has_made_up_a_loss |= stopped.is_some();
-    let ((standby, saved_policy), machine) = (Default::default(), machine.to_owned());
-    let report = StandbyReport { standby, machine, position, stopped, saved_policy, expires: None };
+    let site = ["1", "2", "3"].map(|number| format!("{}{number}", &machine[..1]));
+    let neighbours = site.into_iter().filter(|it| it != machine).collect();
+    let ((standby, saved_policy, expires), machine) = (Default::default(), machine.to_owned());
+    let report = StandbyReport { standby, machine, neighbours, position, stopped, saved_policy, expires };
     for node in data_nodes(world).iter() {
         world.give(node, Input::StandbyReport(report.clone().into()));
     }
@@ -172,7 +176,31 @@ fn restart_beside_a_silent_standby(world: &mut World) {
 
 fn ledger_resumes_after_a_full_stop_only_once_its_standby_has_reported(world: &mut World) {
     restart_beside_a_silent_standby(world);
-    report(world, "a1", 0, None);
+    for machine in ["a1", "a2", "a3"] {
+        report(world, machine, 0, None);
+    }
+    world.resume();
+}
+
+fn restart_beside_a_standby_that_lacks_a_machine(world: &mut World) {
+    restart_beside_a_silent_standby(world);
+    tell_every_data_node(world, "a1", None, None);
+    report(world, "a2", 0, None);
+    world.wait(1_000..=1_100);
+    world.expect_refusal_at(DATA);
+    world.expect_reason(B1, "has not heard from a3.");
+}
+
+fn empty_machine_of_the_standby_does_not_speak_for_its_site(world: &mut World) {
+    restart_beside_a_standby_that_lacks_a_machine(world);
+    report(world, "a3", 1, None);
+    report(world, "a3", 1, Some(StandbyStop::OtherHistory));
+    expect_a_stop_until_a_recovery(world, "promote the standby");
+}
+
+fn operators_who_vouch_for_every_disk_end_the_wait_for_one_machine_of_the_standby(world: &mut World) {
+    restart_beside_a_standby_that_lacks_a_machine(world);
+    world.vouch(ALL);
     world.resume();
 }
 

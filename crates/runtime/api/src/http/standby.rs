@@ -49,7 +49,9 @@ pub(super) async fn report(
     let body = request::body(request, BATCH_BYTES_MAX).await?;
     let (link, policy) = (link_of(&operator)?, shared.policy.current());
     let report: StandbyReport = request::object(&body)?;
-    config::check_name(&report.machine).map_err(|why| Problem::invalid("invalid_machine", why))?;
+    for name in report.neighbours.iter().chain([&report.machine]) {
+        config::check_name(name).map_err(|why| Problem::invalid("invalid_machine", why))?;
+    }
     let id = report.standby;
     if policy.has_given_up(id) {
         let message = format!("the ledger has given up the standby {id}, or has a later one");
