@@ -36,6 +36,7 @@ scripts![
     holder_that_was_cut_off_answers_nothing_and_rejoins,
     holder_returns_as_the_grant_is_handed_over,
     holder_keeps_the_grant_while_its_heir_lacks_entries,
+    new_holder_is_sent_the_end_of_its_inheritance,
     heir_has_entries_of_a_deposed_leader, heir_that_lacks_entries_campaigns, lone_site_replaces_a_dead_witness,
     witness_restarts_before_the_holder_is_destroyed,
     witness_loses_its_disk_before_the_holder_is_destroyed,
@@ -252,6 +253,28 @@ fn holder_keeps_the_grant_while_its_heir_lacks_entries(world: &mut World) {
     world.expect_refusal_at(B);
     world.reconnect(A, W);
     world.expect_service_at(A);
+}
+
+/// Site A ends the inheritance, and that entry reaches site B only after the witness has handed the grant over.
+fn new_holder_is_sent_the_end_of_its_inheritance(world: &mut World) {
+    cut_off_site_b(world);
+    world.reach("site B is the heir", |world| world.protection().has_heir);
+    world.hold(|packet| append(packet, A, W));
+    world.cut(B, W);
+    world.wait(600..=700);
+    world.cut(A, W);
+    world.reconnect(B, W);
+    world.reach("site B gets the grant", |world| world.grant(W).holder() == Some(Site::B));
+    world.cut(B, W);
+    world.network.hold_in_flight(|packet| packet.goes(W, B));
+    world.wait(1..=5);
+    world.reconnect(A, B);
+    world.reach("site B has the entry", |world| {
+        let last = world.p0_replica(A1).last;
+        [B1, B2, B3].into_iter().all(|node| world.p0_replica(node).last == last)
+    });
+    world.repair_links();
+    world.expect_service();
 }
 
 /// Its own three votes must not be enough.

@@ -159,7 +159,8 @@ fn tell_every_data_node(
     let site = ["1", "2", "3"].map(|number| format!("{}{number}", &machine[..1]));
     let neighbours = site.into_iter().filter(|it| it != machine).collect();
     let ((standby, saved_policy, expires), machine) = (Default::default(), machine.to_owned());
-    let report = StandbyReport { standby, machine, neighbours, position, stopped, saved_policy, expires };
+    let report =
+        StandbyReport { standby, machine, neighbours, position, stopped, saved_policy, expires };
     for node in data_nodes(world).iter() {
         world.give(node, Input::StandbyReport(report.clone().into()));
     }
@@ -198,7 +199,9 @@ fn empty_machine_of_the_standby_does_not_speak_for_its_site(world: &mut World) {
     expect_a_stop_until_a_recovery(world, "promote the standby");
 }
 
-fn operators_who_vouch_for_every_disk_end_the_wait_for_one_machine_of_the_standby(world: &mut World) {
+fn operators_who_vouch_for_every_disk_end_the_wait_for_one_machine_of_the_standby(
+    world: &mut World,
+) {
     restart_beside_a_standby_that_lacks_a_machine(world);
     world.vouch(ALL);
     world.resume();

@@ -143,7 +143,8 @@ impl Machine {
     async fn report_to(self: Arc<Self>, mut client: BackupClient) -> Result<()> {
         let (mut state, mut saved_policy) = (self.state.subscribe(), None);
         let me = &self.cluster.nodes[self.number];
-        let beside = self.cluster.nodes.iter().filter(|it| it.site == me.site && it.name != me.name);
+        let beside =
+            self.cluster.nodes.iter().filter(|it| it.site == me.site && it.name != me.name);
         let neighbours = Vec::from_iter(beside.map(|it| it.name.clone()));
         loop {
             let (position, halt) = state.borrow_and_update().clone();

@@ -71,6 +71,17 @@ pub fn do_all_groups_work(cluster: &ClusterView) -> bool {
     cluster.topology().groups().all(|group| would_work(cluster, group, cluster.grant()))
 }
 
+/// Whether the site has no leader in some group, and has there an uncommitted entry that ends its inheritance.
+///
+/// The former holder may have sent it that entry just as the grant was handed over. Only the former holder can then
+/// be elected, so the grant must go back.
+pub fn is_disinherited(cluster: &ClusterView, site: Site) -> bool {
+    cluster.topology().groups().any(|group| {
+        let statuses = || cluster.live_statuses(cluster.group_config(group).site(site), group);
+        statuses().any(|(_, it)| it.may_lack_votes) && !statuses().any(|(_, it)| it.leads)
+    })
+}
+
 /// The grant that the replicas' statuses call for. `heir` is the site to which a handover is due, if any.
 pub fn decide(cluster: &ClusterView, flapping: bool, heir: Option<Site>) -> Grant {
     let (grant, groups) = (cluster.grant(), || cluster.topology().groups());

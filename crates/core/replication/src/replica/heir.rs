@@ -51,6 +51,13 @@ impl Replica {
             && self.present_and_pending_voters().all(is_enough)
     }
 
+    pub(super) fn may_lack_votes(&self) -> bool {
+        let site = self.group_config.site(self.site);
+        self.present_and_pending_voters().any(|voters| {
+            (self.group_config.voters_for(self.site, voters).incoming & site).is_empty()
+        })
+    }
+
     pub(super) fn note_if_heir_is_fit(&mut self, cluster: &ClusterView) {
         let is_fit = cluster.witness_report(self.group).fit_heirs[self.site.other() as usize];
         // Only the witness can tell, and the heir may have taken over since it fell silent.
