@@ -6,8 +6,10 @@
 //! Invariant: once every mirror has reached its part of a cut, and they have passed [`Mirror::check_together`],
 //! their images are a sound ledger. A standby stores a cut only then.
 
+use std::collections::BTreeMap;
+
 use model::{
-    AccountId, ArchiveOffset, MemberId, Outcome, PartitionId, Payment, Placement, Record,
+    AccountId, ArchiveOffset, Leg, MemberId, Outcome, PartitionId, Payment, Placement, Record,
     StepOutcome, Timestamp, TransferId, check_value_of,
 };
 
@@ -181,20 +183,15 @@ impl MirrorImage {
             self.paying.into_iter().map(|((expires, payment), payer)| (expires, payment, payer));
         state.payments.holds.replace_open(holds);
         if let Some(incoming) = &mut state.incoming {
-            *incoming = Default::default();
+            let mut reservations = BTreeMap::new();
             for Payment { id, legs, .. } in self.receiving {
-                let own = legs
-                    .as_slice()
-                    .iter()
-                    .filter(|leg| state.placement.of_account(leg.credit) == state.id);
-                own.for_each(|leg| {
-                    incoming.reserve(
-                        leg.credit,
-                        id,
-                        legs.total_to(leg.credit).unwrap_or(leg.amount),
-                    )
-                });
+                let is_own = |leg: &&Leg| state.placement.of_account(leg.credit) == state.id;
+                for leg in legs.as_slice().iter().filter(is_own) {
+                    let sum = legs.total_to(leg.credit).unwrap_or(leg.amount);
+                    reservations.insert((leg.credit, id), sum);
+                }
             }
+            *incoming = reservations.into();
         }
         self.image
     }

@@ -16,6 +16,10 @@ impl AccountId {
     pub fn get(self) -> u64 {
         self.0.get()
     }
+
+    pub fn non_zero(self) -> NonZeroU64 {
+        self.0
+    }
 }
 
 impl TryFrom<u64> for AccountId {

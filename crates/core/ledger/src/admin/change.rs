@@ -24,13 +24,13 @@ impl Admin {
             Change::Block(id) | Change::Unblock(id) => unclosed(id).map(drop),
             Change::Close(id) => {
                 require(row(id)?.balance.0 == 0, Refusal::NotEmpty)?;
-                require(books.held_funds.get(id) == 0, Refusal::FundsHeld)?;
-                require(books.reserved_room.get(id) == 0, Refusal::FundsHeld)
+                require(books.held(id) == 0, Refusal::FundsHeld)?;
+                require(books.reserved_room(id) == 0, Refusal::FundsHeld)
             }
             Change::SetLimit(id, limit) => {
                 let spendable = unclosed(id)?.balance.spendable(limit);
                 require(spendable >= 0, Refusal::LimitInUse)?;
-                require(spendable >= books.held_funds.get(id), Refusal::FundsHeld)
+                require(spendable >= books.held(id), Refusal::FundsHeld)
             }
             Change::Fund(id, amount) => require(
                 books.free_room(books.open_to_issuer(id)?, amount).is_ok(),
@@ -40,7 +40,7 @@ impl Admin {
             _ if books.state.payments.is_off() => Err(Refusal::NotEnabled),
             Change::Withdraw(id, amount) => {
                 books.open_to_issuer(id)?;
-                let balance = row(id)?.after_spending(amount, books.held_funds.get(id));
+                let balance = row(id)?.after_spending(amount, books.held(id));
                 require(balance.is_some(), Refusal::InsufficientFunds)
             }
             Change::SetQuota(..) => Ok(()),
@@ -125,7 +125,7 @@ impl Books {
 
     fn withdraw(&mut self, order: AdminOpId, id: AccountId, amount: Amount) -> Result<(), Refusal> {
         let mut account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
-        let balance = account.after_spending(amount, self.held_funds.get(id));
+        let balance = account.after_spending(amount, self.hold_index.held(id));
         let balance = balance.ok_or(Refusal::InsufficientFunds)?;
         let (source, change) = (PostingSource::Issuer(order), (-amount.signed(), balance));
         book(&mut account, source, change, &mut self.state, &mut self.records);

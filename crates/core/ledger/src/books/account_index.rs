@@ -16,6 +16,7 @@ use foldhash::quality::RandomState;
 use model::AccountId;
 
 use crate::books::account_table::Alarm;
+use crate::books::cache::prefetch;
 
 const SHARDS: usize = 256;
 const BUCKET_SLOTS: usize = 7;
@@ -83,11 +84,10 @@ impl AccountIndex {
         one != other && self.place_of(one) == self.place_of(other)
     }
 
-    /// Brings the account's first bucket into the CPU's cache. Nothing depends on what is read, so
-    /// the misses of successive calls overlap.
+    /// Brings the account's first bucket into the CPU's cache.
     #[inline]
     pub fn prefetch(&self, id: AccountId) {
-        black_box(self.first_bucket(self.place_of(id)).map(|bucket| bucket.check));
+        self.first_bucket(self.place_of(id)).into_iter().for_each(prefetch);
     }
 
     /// The row that the account probably has. Nothing is checked.

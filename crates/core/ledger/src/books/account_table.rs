@@ -15,7 +15,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::hint::black_box;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,6 +28,7 @@ use model::{
 use serde::{Deserialize, Serialize};
 
 use crate::books::account_index::AccountIndex;
+use crate::books::cache::prefetch;
 
 pub(crate) const PAGE_ROWS: usize = 1024;
 /// How many accounts are looked up together. Their cache lines and TLB entries must all fit in the
@@ -533,17 +533,14 @@ impl AccountTable {
         ids: impl Iterator<Item = AccountId> + Clone,
     ) -> [Option<RowNumber>; LOOKUPS_TOGETHER] {
         ids.clone().for_each(|id| self.index.prefetch(id));
-        let (mut guesses, mut rows, mut len) =
-            ([None; LOOKUPS_TOGETHER], [None; LOOKUPS_TOGETHER], 0);
+        let mut guesses = [None; LOOKUPS_TOGETHER];
         for (guess, id) in guesses.iter_mut().zip(ids) {
             let Some(number) = self.index.guess(id) else { continue };
             let page = self.pages.get(number as usize / PAGE_ROWS);
-            rows[len] = page.and_then(|page| page.rows().get(number as usize % PAGE_ROWS));
-            *guess = rows[len].map(|_| RowNumber(number));
-            len += 1;
-        }
-        for row in rows[..len].iter().flatten() {
-            black_box((row.id, row.balance, row.status, row.check));
+            if let Some(row) = page.and_then(|page| page.rows().get(number as usize % PAGE_ROWS)) {
+                prefetch(row);
+                *guess = Some(RowNumber(number));
+            }
         }
         guesses
     }

@@ -13,7 +13,6 @@
 //! new, and its transfer would be executed twice.
 
 use std::hash::{BuildHasher, Hash};
-use std::hint::black_box;
 use std::sync::Arc;
 use std::{fmt, mem};
 
@@ -24,6 +23,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::books::account_table::Alarm;
+use crate::books::cache::prefetch;
 use crate::{DecisionNotice, Epoch};
 
 const PAGE_LEN: usize = 256;
@@ -102,21 +102,22 @@ impl<T: Remembered> DedupWindow<T> {
         self.newer.get(id).or_else(|| self.older.get(id)).copied()
     }
 
-    /// Brings the slots at which these lookups begin into the CPU's cache. Nothing depends on what is
-    /// read, so the misses overlap.
+    /// Brings the slots at which these lookups begin into the CPU's cache.
+    #[inline]
     pub fn prefetch(&self, ids: impl Iterator<Item = T::Key>) {
+        if self.newer.index.is_empty() {
+            return;
+        }
         for id in ids {
-            black_box([&self.newer, &self.older].map(|generation| generation.first_slot(id)));
+            self.newer.first_slot(id).into_iter().for_each(prefetch);
+            self.older.first_slot(id).into_iter().for_each(prefetch);
         }
     }
 
-    /// Like [`Self::prefetch`], for lookups that often find a recent decision. It brings those in too.
-    pub fn prefetch_decisions(&self, ids: impl Iterator<Item = T::Key> + Clone) {
-        if !self.newer.index.is_empty() {
-            self.prefetch(ids.clone());
-            for id in ids {
-                black_box(self.newer.guess(id).copied());
-            }
+    /// Brings in the decisions that these lookups will find. Call it a while after [`Self::prefetch`].
+    pub fn prefetch_decisions(&self, ids: impl Iterator<Item = T::Key>) {
+        for id in ids {
+            self.newer.guess(id).or_else(|| self.older.guess(id)).into_iter().for_each(prefetch);
         }
     }
 
@@ -318,14 +319,17 @@ impl<T: Remembered> Generation<T> {
         None
     }
 
-    fn first_slot(&self, id: T::Key) -> Option<Slot> {
-        self.probe(self.hasher.hash_one(id)).next().map(|number| self.index[number])
+    #[inline]
+    fn first_slot(&self, id: T::Key) -> Option<&Slot> {
+        self.probe(self.hasher.hash_one(id)).next().map(|number| &self.index[number])
     }
 
     /// The decision that the ID probably has. Nothing is checked.
     fn guess(&self, id: T::Key) -> Option<&Sealed<T>> {
-        let slot = self.first_slot(id).filter(|&it| it != Slot::EMPTY && it.is_intact())?;
-        let place = slot.place_for(self.hasher.hash_one(id))?;
+        let hash = self.hasher.hash_one(id);
+        let slots = self.probe(hash).map(|number| self.index[number]);
+        let mut slots = slots.take_while(|&slot| slot != Slot::EMPTY && slot.is_intact());
+        let place = slots.find_map(|slot| slot.place_for(hash))?;
         (place < self.decisions.len()).then(|| self.decisions.at(place))
     }
 

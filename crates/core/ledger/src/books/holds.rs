@@ -7,22 +7,20 @@
 //! of the account leaves them covered, so a post is never short of funds.
 
 use std::collections::BTreeMap;
+use std::mem;
 
 use model::encoding::{Checksum, Sink};
-use model::{AccountId, MemberId, Payment, Timestamp, TransferId};
-use rpds::RedBlackTreeMapSync;
+use model::{AccountId, Amount, MemberId, Payment, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::books::account_table::Alarm;
-use crate::{Books, Divergence, Map};
-
-/// When a hold expires, and its ID.
-pub(crate) type HoldKey = (Timestamp, TransferId);
+use crate::books::checked_table::CheckedTable;
+use crate::books::expiries::{Expiries, HoldKey};
+use crate::books::shared_rows::{RowIndex, SharedRows};
+use crate::{Books, Divergence};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Holds {
-    /// A persistent map, which a checkpoint shares instead of copying.
-    open: RedBlackTreeMapSync<HoldKey, Hold>,
+    open: SharedRows<HoldKey, Hold>,
     /// The sums of the members that have holds.
     members: BTreeMap<MemberId, MemberHolds>,
     slots: usize,
@@ -73,7 +71,7 @@ impl Holds {
     /// A member may have only as many holds as there are free slots. Otherwise one could take them all,
     /// for a week.
     pub fn has_slot_for(&self, member: MemberId) -> bool {
-        self.members.get(&member).map_or(0, |it| it.count) + self.open.size() < self.slots
+        self.members.get(&member).map_or(0, |it| it.count) + self.open.len() < self.slots
     }
 
     /// How many holds the members' sums count, and their total.
@@ -103,116 +101,177 @@ impl Holds {
         self.members.get(&member).map_or(0, |it| it.held)
     }
 
-    pub fn get(&self, key: HoldKey) -> Result<Option<&Payment>, Divergence> {
-        match self.open.get(&key) {
-            Some(hold) if !hold.is_intact(key) => Err(Divergence::CheckValue),
-            hold => Ok(hold.map(|hold| &hold.payment)),
-        }
-    }
-
-    pub fn earliest(&self) -> Option<HoldKey> {
-        self.open.first().map(|(&key, _)| key)
-    }
-
+    /// It sorts the holds by their keys, so no pass may call it.
     pub fn iter(&self) -> impl Iterator<Item = (HoldKey, &Payment)> {
-        self.open.iter().map(|(&key, hold)| (key, &hold.payment))
+        self.open.sorted().map(|(key, hold)| (key, &hold.payment))
+    }
+
+    /// The sum of each account's holds.
+    pub fn sums(&self) -> AccountSums {
+        let holds = self.open.by_place().map(|(.., hold)| &hold.payment);
+        holds.map(|payment| (payment.debit, payment.legs.total())).collect()
+    }
+
+    /// Takes the holds and their sums, and leaves the sums.
+    pub fn take_open(&mut self) -> Self {
+        Self { open: mem::take(&mut self.open), ..self.clone() }
     }
 
     /// Whether the holds match their check values and their members' sums. It visits them all.
     pub fn is_intact(&self) -> bool {
         let mut members = BTreeMap::<_, MemberHolds>::new();
-        self.open.values().for_each(|it| members.entry(it.payer).or_default().add(&it.payment));
-        members == self.members && self.open.iter().all(|(&key, hold)| hold.is_intact(key))
+        let are_intact = self.open.by_place().all(|(_, key, hold)| {
+            members.entry(hold.payer).or_default().add(&hold.payment);
+            hold.is_intact(key)
+        });
+        are_intact && members == self.members
     }
 }
 
-/// The sum of each account's holds. It is derived from them, and is not stored.
-///
-/// There are two copies, and each read compares them. A flipped bit that changed a sum or hid it would
-/// otherwise let held funds be spent, and a client would be told before another replica could object.
-#[derive(Debug, Default)]
-pub(crate) struct HeldFunds {
-    copies: [Map<AccountId, i128>; 2],
-    alarm: Alarm,
+/// What is derived from the [`Holds`], and is not stored.
+#[derive(Debug)]
+pub(crate) struct HoldIndex {
+    rows: RowIndex,
+    expiries: Expiries,
+    funds: AccountSums,
 }
 
-impl HeldFunds {
+impl HoldIndex {
     pub fn of(holds: &Holds) -> Self {
-        let mut funds = Self::default();
-        holds.iter().for_each(|(_, it)| funds.change(it.debit, it.legs.total().wide()));
-        funds
-    }
-
-    pub fn get(&self, account: AccountId) -> i128 {
-        let [one, other] = &self.copies;
-        if one.is_empty() && other.is_empty() {
-            return 0;
-        }
-        let held = one.get(&account);
-        self.alarm.raise_unless(held == other.get(&account));
-        held.copied().unwrap_or(0)
+        let mut expiries = Expiries::default();
+        holds.open.by_place().for_each(|(place, key, _)| expiries.insert(place, key));
+        Self { rows: RowIndex::of(&holds.open), expiries, funds: holds.sums() }
     }
 
     pub fn is_corrupt(&self) -> bool {
-        self.alarm.is_raised()
+        self.rows.is_corrupt() || self.funds.is_corrupt()
     }
 
-    pub fn change(&mut self, account: AccountId, by: i128) {
-        for sums in &mut self.copies {
-            let held = sums.entry(account).or_default();
-            *held += by;
-            if *held == 0 {
-                sums.swap_remove(&account);
-            }
+    #[inline]
+    pub fn held(&self, account: AccountId) -> i128 {
+        self.funds.get(account)
+    }
+}
+
+/// A sum of amounts for each account.
+///
+/// A flipped bit that changed a sum or hid it would let held funds be spent, and a client would be told before
+/// another replica could object. So the table is a checked one.
+///
+/// A sum fits in 64 bits, because it fits between an account's limit and the largest balance.
+#[derive(Debug, Default)]
+pub(crate) struct AccountSums(CheckedTable);
+
+impl AccountSums {
+    #[inline]
+    pub fn get(&self, account: AccountId) -> i128 {
+        self.0.sum(account.non_zero()).into()
+    }
+
+    pub fn add(&mut self, account: AccountId, amount: Amount) {
+        self.0.add(account.non_zero(), amount.signed());
+    }
+
+    pub fn subtract(&mut self, account: AccountId, amount: Amount) {
+        self.0.add(account.non_zero(), -amount.signed());
+    }
+
+    #[inline]
+    pub fn prefetch(&self, accounts: impl Iterator<Item = AccountId>) {
+        if !self.0.is_empty() {
+            accounts.for_each(|account| self.0.prefetch(account.non_zero()));
         }
+    }
+
+    pub fn is_corrupt(&self) -> bool {
+        self.0.is_corrupt()
+    }
+}
+
+impl FromIterator<(AccountId, Amount)> for AccountSums {
+    fn from_iter<I: IntoIterator<Item = (AccountId, Amount)>>(amounts: I) -> Self {
+        let mut sums = Self::default();
+        amounts.into_iter().for_each(|(account, amount)| sums.add(account, amount));
+        sums
     }
 }
 
 impl Books {
     /// The sum of the account's open holds, as fresh as [`Self::account`].
     pub fn held(&self, account: AccountId) -> i128 {
-        self.held_funds.get(account)
+        self.hold_index.held(account)
     }
 
     pub fn hold_count(&self) -> usize {
-        self.state.payments.holds.open.size()
+        self.state.payments.holds.open.len()
     }
 
     /// When the first of this partition's holds expires. From that time on its leader should log
     /// [`Command::Expire`](crate::Command::Expire).
     pub fn next_expiry(&self) -> Option<Timestamp> {
-        self.state.payments.holds.earliest().map(|(expires, _)| expires)
+        self.first_to_expire().map(|(expires, _)| expires)
+    }
+
+    pub(crate) fn first_to_expire(&self) -> Option<HoldKey> {
+        self.hold_index.expiries.first()
+    }
+
+    pub(crate) fn hold(&self, key: HoldKey) -> Result<Option<&Payment>, Divergence> {
+        match self.hold_index.rows.get(&self.state.payments.holds.open, key) {
+            Some(hold) if !hold.is_intact(key) => Err(Divergence::CheckValue),
+            hold => Ok(hold.map(|hold| &hold.payment)),
+        }
     }
 
     /// The key must be free.
-    pub(crate) fn open_hold(&mut self, key: HoldKey, payment: Payment, payer: MemberId) {
+    pub(crate) fn open_hold(&mut self, key: HoldKey, payment: &Payment, payer: MemberId) {
         let Holds { open, members, .. } = &mut self.state.payments.holds;
-        open.insert_mut(key, Hold { payment, payer, check: Hold::check_of(key, &payment, payer) });
-        members.entry(payer).or_default().add(&payment);
-        self.held_funds.change(payment.debit, payment.legs.total().wide());
+        let HoldIndex { rows, expiries, funds } = &mut self.hold_index;
+        let hold = Hold { check: Hold::check_of(key, payment, payer), payment: *payment, payer };
+        expiries.insert(rows.insert(open, key, hold), key);
+        members.entry(payer).or_default().add(payment);
+        funds.add(payment.debit, payment.legs.total());
     }
 
     /// Releases a hold that is known to be open, and returns what it held.
-    pub(crate) fn release_hold(&mut self, key: HoldKey) -> Result<Payment, Divergence> {
+    pub(crate) fn release_hold(&mut self, key: HoldKey) -> Result<&Payment, Divergence> {
         let Holds { open, members, .. } = &mut self.state.payments.holds;
-        let hold = open.get(&key).filter(|hold| hold.is_intact(key));
-        let &Hold { payment, payer, .. } = hold.ok_or(Divergence::CheckValue)?;
-        let (sums, total) = (members.get_mut(&payer), payment.legs.total().wide());
+        let HoldIndex { rows, expiries, funds } = &mut self.hold_index;
+        let removed = rows.remove(open, key).filter(|(_, hold)| hold.is_intact(key));
+        let (place, Hold { payment, payer, .. }) = removed.ok_or(Divergence::CheckValue)?;
+        let (sums, total) = (members.get_mut(payer), payment.legs.total());
         let sums = sums.ok_or(Divergence::CheckValue)?;
-        *sums = MemberHolds { count: sums.count - 1, held: sums.held - total };
+        *sums = MemberHolds { count: sums.count - 1, held: sums.held - total.wide() };
         if sums.count == 0 {
-            members.remove(&payer);
+            members.remove(payer);
         }
-        open.remove_mut(&key);
-        self.held_funds.change(payment.debit, -total);
+        expiries.remove(place);
+        funds.subtract(payment.debit, total);
         Ok(payment)
+    }
+
+    pub(crate) fn prefetch_held(&self, accounts: impl Iterator<Item = AccountId>) {
+        self.hold_index.funds.prefetch(accounts);
+    }
+
+    /// For a hold that will be opened or ended.
+    pub(crate) fn prefetch_slot_of_hold(&self, key: HoldKey) {
+        self.hold_index.rows.prefetch_slot(&key);
+    }
+
+    /// For a hold that will be ended, a while after its slot.
+    pub(crate) fn prefetch_hold(&self, key: HoldKey) {
+        let HoldIndex { rows, expiries, .. } = &self.hold_index;
+        if let Some(place) = rows.prefetch_row(&self.state.payments.holds.open, key) {
+            expiries.prefetch(place);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Partition, PartitionId, PaymentStep, Placement, Transfer};
+    use crate::{Partition, PartitionId, PaymentStep, Placement, Transfer, TransferId};
 
     const KEY: HoldKey = (Timestamp(9), TransferId(1));
 
@@ -225,7 +284,7 @@ mod tests {
     fn holding() -> Partition {
         let placement = Placement { key: [0; 16], partitions: 1.try_into().unwrap() };
         let mut partition = Partition::new(PartitionId(0), placement);
-        partition.books.open_hold(KEY, payment(5), 1.try_into().unwrap());
+        partition.books.open_hold(KEY, &payment(5), 1.try_into().unwrap());
         assert!(partition.held(payment(5).debit) == 5 && !partition.is_corrupt());
         partition.freeze().check_accounts().unwrap();
         partition
@@ -238,23 +297,19 @@ mod tests {
     }
 
     #[test]
-    fn a_sum_that_is_changed_or_lost_is_found_when_it_is_read() {
-        for copy in 0..2 {
-            let (mut changed, mut lost) = (holding(), holding());
-            changed.books.held_funds.copies[copy][0] ^= 4;
-            lost.books.held_funds.copies[copy].clear();
-            for partition in [changed, lost] {
-                partition.held(payment(5).debit);
-                assert!(partition.is_corrupt());
-            }
-        }
+    fn a_sum_that_is_changed_is_found_when_it_is_read() {
+        let mut partition = holding();
+        partition.books.hold_index.funds.0.flip_value(payment(5).debit.non_zero());
+        partition.held(payment(5).debit);
+        assert!(partition.is_corrupt());
     }
 
     #[test]
     fn a_corrupt_hold_is_neither_posted_nor_released_nor_stored() {
         let mut partition = holding();
-        partition.books.state.payments.holds.open.get_mut(&KEY).unwrap().payment = payment(7);
-        assert_eq!(partition.state.payments.holds.get(KEY), Err(Divergence::CheckValue));
+        partition.books.state.payments.holds.open.get_to_corrupt(0).1.payment = payment(7);
+        assert_eq!(partition.hold(KEY), Err(Divergence::CheckValue));
+        assert!(partition.freeze().write_to(&mut Vec::new()).is_err());
         assert_eq!(partition.books.release_hold(KEY), Err(Divergence::CheckValue));
         assert!(partition.freeze().write_to(&mut Vec::new()).is_err());
     }

@@ -6,60 +6,94 @@
 //!
 //! A hold from before those rules has reserved nothing, and its post takes what room there is.
 
+use std::collections::BTreeMap;
+
 use model::{Account, AccountId, Amount, DeclineReason, Rules, TransferId};
-use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use crate::Books;
-use crate::books::holds::HeldFunds;
+use crate::books::holds::AccountSums;
+use crate::books::shared_rows::{RowIndex, SharedRows};
 
 /// What each open hold will bring to each of this partition's accounts.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub(crate) struct Incoming(RedBlackTreeMapSync<(AccountId, TransferId), Amount>);
+pub(crate) struct Incoming(SharedRows<(AccountId, TransferId), Amount>);
 
-impl Incoming {
-    pub fn reserve(&mut self, account: AccountId, hold: TransferId, sum: Amount) {
-        self.0.insert_mut((account, hold), sum);
+impl From<BTreeMap<(AccountId, TransferId), Amount>> for Incoming {
+    fn from(reservations: BTreeMap<(AccountId, TransferId), Amount>) -> Self {
+        Self(reservations.into_iter().collect())
+    }
+}
+
+/// What is derived from [`Incoming`], and is not stored.
+#[derive(Debug, Default)]
+pub(crate) struct IncomingIndex {
+    rows: RowIndex,
+    sums: AccountSums,
+}
+
+impl IncomingIndex {
+    pub fn of(Incoming(all): &Incoming) -> Self {
+        let sums = all.by_place().map(|(_, (account, _), &amount)| (account, amount)).collect();
+        Self { rows: RowIndex::of(all), sums }
     }
 
-    pub fn sums(&self) -> HeldFunds {
-        let mut sums = HeldFunds::default();
-        self.0.iter().for_each(|(&(account, _), amount)| sums.change(account, amount.wide()));
-        sums
+    pub fn is_corrupt(&self) -> bool {
+        self.rows.is_corrupt() || self.sums.is_corrupt()
     }
 }
 
 impl Books {
+    #[inline]
+    pub(crate) fn reserved_room(&self, account: AccountId) -> i128 {
+        self.incoming_index.sums.get(account)
+    }
+
     /// How much the account can receive besides its holds, provided that it can receive this amount.
     pub(crate) fn free_room(
         &self,
         account: Account,
         amount: Amount,
     ) -> Result<i128, DeclineReason> {
-        let room = account.room_for(amount)? - self.reserved_room.get(account.id);
+        let room = account.room_for(amount)? - self.reserved_room(account.id);
         (amount.wide() <= room).then_some(room).ok_or(DeclineReason::Overflow)
     }
 
     pub(crate) fn has_reserved(&self, account: AccountId, hold: TransferId, sum: Amount) -> bool {
-        let reserved = self.state.incoming.as_ref().and_then(|it| it.0.get(&(account, hold)));
-        reserved.is_some_and(|&it| sum <= it)
+        let Some(Incoming(all)) = &self.state.incoming else { return false };
+        self.incoming_index.rows.get(all, (account, hold)).is_some_and(|&reserved| sum <= reserved)
     }
 
     /// A hold's legs to one account share one reservation, so this may be repeated.
     pub(crate) fn reserve_room(&mut self, account: AccountId, hold: TransferId, sum: Amount) {
         self.release_room(account, hold);
-        if let Some(incoming) = &mut self.state.incoming {
-            incoming.reserve(account, hold, sum);
-            self.reserved_room.change(account, sum.wide());
+        if let Some(Incoming(all)) = &mut self.state.incoming {
+            self.incoming_index.rows.insert(all, (account, hold), sum);
+            self.incoming_index.sums.add(account, sum);
         }
     }
 
     pub(crate) fn release_room(&mut self, account: AccountId, hold: TransferId) {
         if let Some(Incoming(all)) = &mut self.state.incoming
-            && let Some(&sum) = all.get(&(account, hold))
+            && let Some((_, &sum)) = self.incoming_index.rows.remove(all, (account, hold))
         {
-            all.remove_mut(&(account, hold));
-            self.reserved_room.change(account, -sum.wide());
+            self.incoming_index.sums.subtract(account, sum);
+        }
+    }
+
+    pub(crate) fn prefetch_reserved_room(&self, accounts: impl Iterator<Item = AccountId>) {
+        self.incoming_index.sums.prefetch(accounts);
+    }
+
+    /// For a reservation that will be made or released.
+    pub(crate) fn prefetch_slot_of_reservation(&self, account: AccountId, hold: TransferId) {
+        self.incoming_index.rows.prefetch_slot(&(account, hold));
+    }
+
+    /// For one that will be released, a while after its slot.
+    pub(crate) fn prefetch_reservation(&self, account: AccountId, hold: TransferId) {
+        if let Some(Incoming(all)) = &self.state.incoming {
+            self.incoming_index.rows.prefetch_row(all, (account, hold));
         }
     }
 

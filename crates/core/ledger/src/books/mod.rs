@@ -8,19 +8,24 @@
 //! | `pause` | Whose payments wait after a loss |
 //! | `dedup_window`, `payments`, `basis` | The latest decisions |
 //! | `holds`, `incoming` | The open holds, and the room that they reserve in the accounts that they will credit |
+//! | `shared_rows`, `checked_table`, `expiries` | The flat tables in which those lie |
 //! | `new_records` | The records that are on their way to the archive |
 //! | `feeds`, `declines`, `skip_links`, `runs_by_account`, `first_openings` | What leads a query to those records |
 //! | `totals` | The members' turnover since the last cut-off |
 //! | `mandates` | Which commands of the running epoch are an operator's |
+//! | `cache`, `work` | Prefetching, and counting what the tables visit |
 
 mod account_index;
 pub(crate) mod account_table;
 pub(crate) mod basis;
 pub(crate) mod blocking;
 pub(crate) mod booking;
+pub(crate) mod cache;
+mod checked_table;
 pub(crate) mod declines;
 pub(crate) mod dedup_window;
 pub(crate) mod directory;
+pub(crate) mod expiries;
 pub(crate) mod feeds;
 pub(crate) mod first_openings;
 pub(crate) mod holds;
@@ -31,8 +36,10 @@ pub(crate) mod pause;
 pub(crate) mod payments;
 pub(crate) mod quotas;
 mod runs_by_account;
+mod shared_rows;
 pub(crate) mod skip_links;
 pub(crate) mod totals;
+pub(crate) mod work;
 
 use std::collections::BTreeSet;
 
@@ -48,8 +55,8 @@ use crate::books::dedup_window::DedupWindow;
 use crate::books::directory::Directory;
 use crate::books::feeds::Feeds;
 use crate::books::first_openings::FirstOpenings;
-use crate::books::holds::HeldFunds;
-use crate::books::incoming::Incoming;
+use crate::books::holds::HoldIndex;
+use crate::books::incoming::{Incoming, IncomingIndex};
 use crate::books::mandates::Mandates;
 use crate::books::new_records::NewRecords;
 use crate::books::pause::Pause;
@@ -63,9 +70,8 @@ use crate::{DecisionNotice, Epoch, ExecutionDigest, Uploaded, Watermark};
 pub struct Books {
     pub(crate) accounts: AccountTable,
     pub(crate) state: State,
-    pub(crate) held_funds: HeldFunds,
-    /// The sums of `State::incoming`.
-    pub(crate) reserved_room: HeldFunds,
+    pub(crate) hold_index: HoldIndex,
+    pub(crate) incoming_index: IncomingIndex,
     pub(crate) directory: Directory,
     pub(crate) mandates: Mandates,
     pub(crate) answers: BindingAnswers,
@@ -150,8 +156,8 @@ impl Books {
             mandates: Mandates::default(),
             answers: BindingAnswers::default(),
             accounts,
-            held_funds: HeldFunds::of(&state.payments.holds),
-            reserved_room: state.incoming.as_ref().map(Incoming::sums).unwrap_or_default(),
+            hold_index: HoldIndex::of(&state.payments.holds),
+            incoming_index: state.incoming.as_ref().map(IncomingIndex::of).unwrap_or_default(),
             state,
             records: NewRecords::at(archive_end),
         }

@@ -94,8 +94,13 @@ impl Books {
 
     /// Warms the CPU's cache with what [`Self::recent_step`] reads for these keys.
     pub fn prefetch_steps(&self, keys: impl Iterator<Item = StepKey> + Clone) {
-        self.prefetch_ids(keys.clone().filter(|key| key.number == 0).map(|key| key.id));
+        self.prefetch_slots_of_steps(keys.clone());
         self.state.payments.window.prefetch_decisions(keys);
+    }
+
+    pub(crate) fn prefetch_slots_of_steps(&self, keys: impl Iterator<Item = StepKey> + Clone) {
+        self.prefetch_ids(keys.clone().filter(|key| key.number == 0).map(|key| key.id));
+        self.state.payments.window.prefetch(keys);
     }
 
     /// Runs once an epoch has written its last record, and has switched the rules if it does.

@@ -3,11 +3,12 @@
 
 use std::fmt;
 use std::hash::BuildHasher;
-use std::hint::black_box;
 
 use foldhash::quality::RandomState;
 use model::AccountId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::books::cache::prefetch;
 
 const PLACE_BITS: u32 = 24;
 const PLACE_MASK: u32 = (1 << PLACE_BITS) - 1;
@@ -44,7 +45,7 @@ impl<T> RunsByAccount<T> {
     }
 
     pub fn prefetch_slot(&self, account: AccountId) {
-        black_box(self.slots[self.home(account).0]);
+        prefetch(&self.slots[self.home(account).0]);
     }
 
     /// Call it once the slots of several accounts have been prefetched.
@@ -52,7 +53,7 @@ impl<T> RunsByAccount<T> {
         let (number, tag) = self.home(account);
         let slot = self.slots[number] ^ tag;
         let place = if slot <= PLACE_MASK { slot.saturating_sub(1) } else { 0 };
-        black_box(self.list.get(place as usize).map(|it| it.0));
+        self.list.get(place as usize).into_iter().for_each(prefetch);
     }
 
     /// The account's first slot, and the bits of its hash that a slot keeps.

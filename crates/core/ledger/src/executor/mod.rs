@@ -13,6 +13,8 @@
 
 mod mailboxes;
 mod sealed_entry;
+#[cfg(test)]
+mod step_cost;
 
 use std::borrow::BorrowMut;
 use std::collections::VecDeque;

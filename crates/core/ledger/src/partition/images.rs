@@ -94,11 +94,12 @@ impl Partition {
     fn cut_for_standby(&mut self) -> BackupCut {
         let state = &mut self.books.state;
         let links = (mem::take(&mut state.skip_links), mem::take(&mut state.payments.ladders));
-        let mut cut = self.cut_for_backup();
-        (self.books.state.skip_links, self.books.state.payments.ladders) = links;
-        let state = &mut cut.state.books;
-        state.payments.holds.replace_open([]);
-        state.incoming.iter_mut().for_each(|incoming| *incoming = Default::default());
+        let (holds, incoming) =
+            (state.payments.holds.take_open(), state.incoming.as_mut().map(mem::take));
+        let cut = self.cut_for_backup();
+        let state = &mut self.books.state;
+        (state.skip_links, state.payments.ladders) = links;
+        (state.payments.holds, state.incoming) = (holds, incoming);
         cut
     }
 

@@ -82,8 +82,8 @@ impl Partition {
             || self.state.dedup_window.is_corrupt()
             || self.state.payments.is_corrupt()
             || self.admin.oversight.log.window.is_corrupt()
-            || self.held_funds.is_corrupt()
-            || self.reserved_room.is_corrupt()
+            || self.hold_index.is_corrupt()
+            || self.incoming_index.is_corrupt()
     }
 
     /// The records written since the last call, if any. It must be called between two epochs.

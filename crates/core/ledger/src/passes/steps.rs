@@ -33,7 +33,7 @@ use model::{
 
 use crate::books::account_table::Row;
 use crate::books::booking::{PostingSource, book};
-use crate::books::holds::HoldKey;
+use crate::books::expiries::HoldKey;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
 use crate::messages::{CreditVote, Requests, Verdicts, Votes};
 use crate::passes::transfers::{Claim, Claimant};
@@ -162,7 +162,7 @@ impl Books {
                 ballots.push(ballot);
             } else if let &Command::Expire(most) = command {
                 for _ in 0..most {
-                    match self.state.payments.holds.earliest() {
+                    match self.first_to_expire() {
                         Some(key) if key.0 <= due => self.expire(key, verdicts)?,
                         _ => break,
                     }
@@ -221,7 +221,7 @@ impl Books {
     }
 
     fn expire(&mut self, key: HoldKey, verdicts: &mut [Verdicts]) -> Result<(), Divergence> {
-        let payment = self.release_hold(key)?;
+        let payment = *self.release_hold(key)?;
         self.notify(payment.debit, &self.expiry_of(payment).step, StepOutcome::Expired)?;
         let home = self.placement().of_id(payment.id);
         // From rules 5 each leg's account has room to release. Before, only the payee is told.
@@ -242,7 +242,7 @@ impl Books {
     ) -> Result<Option<StepOutcome>, Divergence> {
         let Some(expires) = basis.and_then(|basis| basis.expires) else { return Ok(None) };
         let (key, amount) = ((expires, step.payment.id), step.payment.legs.first().amount);
-        let held = self.state.payments.holds.get(key)?;
+        let held = self.hold(key)?;
         // A post tests no funds, so it must not be taken on trust that it moves what was held.
         if held.is_none_or(|held| held.posted(amount) != Ok(step.payment)) {
             return Ok(None);
@@ -312,13 +312,13 @@ impl Books {
         if let Some(expires) = expires {
             let (holds, key) = (&self.state.payments.holds, (expires, step.payment.id));
             // Only a false lookup can make the ID of an open hold seem new.
-            if holds.get(key)?.is_some() {
+            if self.hold(key)?.is_some() {
                 return Ok(None);
             }
             if !holds.has_slot_for(payer) {
                 return decline(DeclineReason::TooManyHolds);
             }
-            self.open_hold(key, step.payment, payer);
+            self.open_hold(key, &step.payment, payer);
         }
         let outcome = if expires.is_some() { StepOutcome::Held } else { StepOutcome::Settled };
         self.debit_payer(step, outcome)?;

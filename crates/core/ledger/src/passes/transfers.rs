@@ -246,7 +246,9 @@ impl Books {
     /// The row of each credit's account, in the order of the requests.
     pub(crate) fn credit_rows(&self, requests: &[&Requests]) -> Vec<Option<RowNumber>> {
         let credits = requests.iter().flat_map(|it| &it.credits);
-        self.accounts.find_all(credits.map(|transfer| transfer.credit))
+        let credits = credits.map(|transfer| transfer.credit);
+        self.prefetch_reserved_room(credits.clone());
+        self.accounts.find_all(credits)
     }
 
     /// How much the credit account can receive, provided that it can receive this amount.
@@ -279,7 +281,9 @@ impl Books {
         self.prefetch_payers(entry);
         let mut steps = self.end_holds(entry, votes, &mut verdicts)?.into_iter();
         let own = entry.commands.iter().filter(|it| !it.is_ordered()).filter_map(Command::request);
-        let rows = self.accounts.find_all(own.map(|it| it.transfer.debit));
+        let debits = own.map(|it| it.transfer.debit);
+        self.prefetch_held(debits.clone());
+        let rows = self.accounts.find_all(debits);
         self.state.skip_links.prefetch(self.accounts.last_records(&rows));
         let mut rows = rows.into_iter();
         let (mut routes, mut tally, time) = (routes.iter(), Tally::of(entry), self.time());
@@ -394,7 +398,7 @@ impl Books {
         let Some(mut row) = row.map(|row| self.accounts.row_mut(row)) else {
             return decline(DeclineReason::UnknownAccount);
         };
-        let held = self.held_funds.get(transfer.debit);
+        let held = self.hold_index.held(transfer.debit);
         let balance = match row.after_debit(transfer.amount, held, &self.state.suspended) {
             Ok(balance) => balance,
             Err(reason) => return decline(reason),

@@ -12,7 +12,7 @@ use model::{
     StepAction, StepDecision, StepDigest,
 };
 
-use crate::books::holds::{HeldFunds, Holds};
+use crate::books::holds::{AccountSums, Holds};
 
 /// How many returns are checked in one reading. Two such sets take about 250 MB.
 const RETURNS_MAX: usize = 1 << 22;
@@ -23,7 +23,7 @@ type Expected = BTreeMap<u64, AccountId>;
 /// Checks that each open hold is what its payer was told when it was granted.
 #[derive(Debug)]
 pub(super) struct OpenHolds {
-    pub funds: HeldFunds,
+    pub funds: AccountSums,
     unannounced: Expected,
 }
 
@@ -37,7 +37,7 @@ impl OpenHolds {
                 rest();
             }
         }
-        Self { funds: HeldFunds::of(holds), unannounced }
+        Self { funds: holds.sums(), unannounced }
     }
 
     pub fn take_news(&mut self, news: &HoldNews, key: &Placement) {
