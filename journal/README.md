@@ -88,6 +88,7 @@ These ten decisions explain the system, and are best read in this order.
 - [264 A post is sent when its hold is answered](decisions/264-timing-confirmed-payments.md)
 - [1200 Payees learn of holds from their feeds, and take their time](decisions/1200-payees-that-take-their-time.md)
 - [300 A live feed reads what is stable, and waits for nothing](decisions/300-live-feeds-read-what-is-stable.md)
+- [1260 Live feeds are pushed from the records that go to the archive](decisions/1260-live-feeds-are-pushed.md)
 - [301 A post is as fast as its hold, and both cost less](decisions/301-a-post-as-fast-as-its-hold.md)
 - [1220 Holds lie in flat tables, and each pass prefetches them](decisions/1220-flat-tables-for-holds.md)
 - [355 A hold reserves room in the accounts that it will credit](decisions/355-holds-reserve-room.md)

@@ -1,6 +1,6 @@
 # 300 A live feed reads what is stable, and waits for nothing
 
-**Status:** Current. [301](301-a-post-as-fast-as-its-hold.md) has the runs.
+**Status:** Current for a follower that is behind. [1260](1260-live-feeds-are-pushed.md) replaces the polling. [301](301-a-post-as-fast-as-its-hold.md) has the runs.
 
 ## The problem
 

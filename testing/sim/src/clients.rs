@@ -366,6 +366,7 @@ impl World<'_> {
         if !is_of_payments(&call) {
             self.check_reply_as_reader(caller, &call, sent, &reply);
         }
+        self.take_live_reply(id, &reply);
         self.clients.calls[id.0 as usize].reply = Some((self.now, reply));
         self.clients.find_due();
     }

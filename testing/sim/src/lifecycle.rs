@@ -53,6 +53,7 @@ impl World<'_> {
         self.await_that("the usual leaders lead", Self::has_the_usual_leaders);
         self.upgrade_until_normal();
         self.settle_doubts_about_the_time();
+        self.finish_live_feed();
         self.stop_load();
         // Wait before anything is sent again, because a transfer must finish even if its client has
         // given up.

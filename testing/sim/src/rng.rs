@@ -41,6 +41,8 @@ pub enum Purpose {
     Payments,
     /// The lookups, feed pages and statements that are asked for beside them.
     Reads,
+    /// Which live feed is followed, and at which node.
+    LiveFeeds,
     /// Which node a call goes to.
     Gateways,
     /// Which calls are sent again, and when.

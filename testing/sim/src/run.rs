@@ -22,7 +22,8 @@ pub struct Plan {
     /// The script to follow. Without one, the cluster and its faults are random. Every fifth seed
     /// then has disaster recoveries, half of the seeds are certain to have backups, and a third are
     /// certain to have changes of machines. A seventh begin with the first rules, and switch. About a
-    /// quarter have object stores, and in as many the witness has little or no room for entries.
+    /// quarter have object stores, and in as many the witness has little or no room for entries. A third have a
+    /// follower of a live feed.
     pub script: Option<&'static Script>,
     /// A safety rule to switch off, in order to see the checks fail without it.
     pub removed: Option<Rule>,
@@ -107,6 +108,9 @@ impl Plan {
                     world.upgrade();
                     if self.payments || seed % 11 < 4 {
                         world.begin_payments();
+                    }
+                    if seed % 23 < 8 {
+                        world.follow_any_feed_live();
                     }
                     let tasks = OperatorTasks {
                         recoveries: seed % 5 == 4,

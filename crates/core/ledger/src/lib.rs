@@ -72,6 +72,7 @@ pub use partition::images::VerifyImage;
 pub use query::audit::{AuditRequest, AuditScan};
 pub use query::declines::{DeclinesRequest, DeclinesScanResult};
 pub use query::feed::{EpochEnd, FeedCursor, FeedItem, FeedRequest, FeedScan, FeedScanResult};
+pub use query::feed_tail::{FeedNews, FeedTail};
 pub use query::scan::{Scan, ScanResult};
 pub use query::statement::{StatementCursor, StatementRequest, StatementScanResult};
 pub use rebuild::{BadCut, Rebuild};

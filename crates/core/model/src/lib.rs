@@ -53,7 +53,7 @@ pub use payments::terms::{BadStep, Deadline, HoldSeconds, Leg, LinkedLegs, Reaso
 pub use placement::{PartitionId, Placement};
 pub use record::{
     ArchiveBatch, ArchiveDigest, ArchiveOffset, CHECKSUM_LEN, DamagedRecord, FAN_OUT, FeedChecksum,
-    PIECE_LEN, Piece, Posting, Record, record_checksum,
+    FeedRole, PIECE_LEN, Piece, Posting, Record, record_checksum,
 };
 pub use rules::{Rules, UnknownRules};
 pub use sealed::Sealed;

@@ -8,6 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::Decoder;
 use crate::{
     AccountId, AccountStatus, AdminOutcome, Balance, CutoffNumber, Decision, Decline, MemberId,
     Movement, Notice, Opening, OverdraftLimit, PostingDetail, StepDecision, StepKey, Timestamp,
@@ -78,6 +79,15 @@ pub struct Posting {
 #[error("the archive's record at byte {} is cut short or damaged", .0.0)]
 pub struct DamagedRecord(pub ArchiveOffset);
 
+/// What a record is to the members' feeds.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum FeedRole {
+    None,
+    ItemOf(MemberId),
+    /// It is a [`Record::ByOperator`], which comes right after its item.
+    StandsForTheLast,
+}
+
 pub const CHECKSUM_LEN: usize = 4;
 
 impl Record {
@@ -114,6 +124,22 @@ impl Record {
     pub fn decode(bytes: &[u8], at: ArchiveOffset) -> Result<(Self, usize), DamagedRecord> {
         let decode = |body| Some((decode_exact(body).ok()?, 1 + body.len() + CHECKSUM_LEN));
         intact_body(bytes, at).and_then(decode).ok_or(DamagedRecord(at))
+    }
+
+    /// Like [`Self::decode`], but it reads no further than the member.
+    #[inline]
+    pub fn feed_role(bytes: &[u8], at: ArchiveOffset) -> Result<(FeedRole, usize), DamagedRecord> {
+        let role = |body: &[u8]| {
+            let mut fields = Decoder(&body[1..]);
+            let role = match body[0] {
+                1 | 6 => FeedRole::ItemOf(fields.take::<(TransferId, u64, _)>().ok()?.2),
+                7 => FeedRole::ItemOf(fields.take().ok()?),
+                9 => FeedRole::StandsForTheLast,
+                _ => FeedRole::None,
+            };
+            Some((role, 1 + body.len() + CHECKSUM_LEN))
+        };
+        intact_body(bytes, at).and_then(role).ok_or(DamagedRecord(at))
     }
 
     /// Fails if `bytes` begin with a record that [`Self::decode`] refuses although it is intact.
@@ -178,6 +204,10 @@ impl ArchiveBatch {
 
     pub fn end(&self) -> ArchiveOffset {
         ArchiveOffset(self.start.0 + self.bytes.len() as u64)
+    }
+
+    pub fn capacity_in_bytes(&self) -> usize {
+        self.bytes.capacity() + self.decisions.capacity() * size_of::<(StepKey, ArchiveOffset)>()
     }
 
     /// Removes and returns the records before this offset, at which one must end.

@@ -1,6 +1,6 @@
 //! What a node asks of the program that runs it.
 
-use ledger::{Divergence, Executor, PartitionId, VerifyImage};
+use ledger::{Divergence, Executor, MemberId, PartitionId, VerifyImage};
 use replication::NodeId;
 use service::Reply;
 
@@ -14,6 +14,8 @@ pub struct CallId(pub u64);
 #[derive(Debug)]
 pub enum Effect {
     Reply(CallId, Sealed<Reply>),
+    /// The followers of these members' feeds should ask for their next page.
+    FeedsGrew(Vec<MemberId>),
     Send(NodeId, Message),
     Disk(Job),
     /// A partition's state that is no longer needed. Drop it on another thread, because freeing it

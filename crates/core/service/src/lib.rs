@@ -103,7 +103,7 @@ pub enum Call {
     /// and so may the payer, and the owner of each credited account unless it was declined.
     Lookup(TransferId),
     Feed(FeedQuery),
-    /// One poll of a live feed, which only the API makes. It takes the postings that are stable already,
+    /// One page of a live feed, which only the API makes. It takes the postings that are stable already,
     /// where [`Self::Feed`] waits until all that the replica has executed are.
     LiveFeed(FeedQuery),
     Statement(Box<StatementQuery>),

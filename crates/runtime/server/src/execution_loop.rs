@@ -251,6 +251,7 @@ impl ExecutionLoop {
                     }
                     replies.push((self.responders.remove(slot_of(id)), reply));
                 }
+                Effect::FeedsGrew(members) => self.inboxes.feed_bells.ring(&members),
                 Effect::Send(..) => unreachable!("execution sends by way of replication"),
                 Effect::Disk(Job::LookUp(mut lookups)) => {
                     findings.reserve(lookups.len());

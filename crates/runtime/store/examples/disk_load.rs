@@ -92,7 +92,7 @@ impl Node {
         {
             sleep(ARCHIVE_TICK);
         }
-        self.store.submit(Job::Archive(partition, batch.clone()));
+        self.store.submit(Job::Archive(partition, batch.clone().into()));
     }
 
     fn look_up_new_id(&self, partition: PartitionId) -> (Duration, LookupResult) {

@@ -5,6 +5,7 @@
 //! reference archives. That includes the pages of readers that go back to an old cursor, or that
 //! present another member's.
 
+mod live;
 mod statements;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,7 @@ pub struct Readers {
     /// The cursors from before a disaster recovery that may have lost postings. A node may answer
     /// `BadCursor::Lost` for these and no others.
     doubtful: BTreeSet<String>,
+    live: Option<live::LiveFollower>,
     at_rest: bool,
 }
 
@@ -60,6 +62,7 @@ impl Readers {
 impl World<'_> {
     /// May send one random read, without retries.
     pub fn read_something(&mut self) {
+        self.keep_following();
         match self.streams.of(Purpose::Reads).within(0..10) {
             0 => self.look_up_earlier(),
             1 | 2 => {

@@ -627,7 +627,7 @@ fn plain_transfer_and_lookup_meet_the_id_of_a_hold(world: &mut World) {
 }
 
 /// The load makes no payment, so the accounts have their opening balances.
-fn begin_payments_and_quiesce(world: &mut World) {
+pub(super) fn begin_payments_and_quiesce(world: &mut World) {
     world.begin_payments();
     world.quiesce();
 }
@@ -648,7 +648,12 @@ fn first_step(
 }
 
 /// Pays if `seconds` is 0, and otherwise holds. That must succeed.
-fn begin(world: &mut World, payer: u64, legs: &[(u64, u64)], seconds: u32) -> TransferId {
+pub(super) fn begin(
+    world: &mut World,
+    payer: u64,
+    legs: &[(u64, u64)],
+    seconds: u32,
+) -> TransferId {
     let step = first_step(world, payer, legs, Deadline::default(), seconds);
     let call = Call::Payment(PaymentCall::Begin(step).into());
     let call = world.call(A1.id(), Caller::Member(owner(party(payer))), call);

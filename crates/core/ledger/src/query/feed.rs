@@ -10,17 +10,17 @@ use crate::books::feeds::{Index, Tree};
 use crate::{Books, ScanResult};
 
 /// Where an epoch's records end, and the latest cut-off that had closed by then.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize)]
 pub struct EpochEnd {
     pub offset: ArchiveOffset,
-    closed: CutoffNumber,
+    pub(super) closed: CutoffNumber,
 }
 
 /// A cursor in one partition's feed: how many postings the reader has seen, and their checksum.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct FeedCursor {
-    count: u64,
-    mark: FeedChecksum,
+    pub(super) count: u64,
+    pub(super) mark: FeedChecksum,
 }
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -38,13 +38,17 @@ impl FeedItem {
         }
     }
 
-    /// The item that a record holds for this member, with its cut-off and the feed's checksum.
-    fn read(
-        record: &Record,
+    /// The item for a record that this member's index lists, with its cut-off and the feed's checksum.
+    pub(super) fn of_listed(
+        listed: Record,
         member: MemberId,
-        by_operator: bool,
+        record_at: impl FnOnce(ArchiveOffset) -> Option<Record>,
     ) -> Option<(Self, CutoffNumber, FeedChecksum)> {
-        if let &Record::Notified(reader, notice, mark) = record {
+        let (record, by_operator) = match listed {
+            Record::ByOperator(at) => (record_at(at)?, true),
+            _ => (listed, false),
+        };
+        if let Record::Notified(reader, notice, mark) = record {
             let item = Self::Notice(notice.into(), by_operator);
             return (reader == member).then_some((item, notice.cutoff, mark));
         }
@@ -103,9 +107,7 @@ impl Books {
         if self.closed_cutoff() < completed {
             return None;
         }
-        let index = self.state.feeds.0.get(&member);
-        let end =
-            index.map(|&Index { count, mark, .. }| FeedCursor { count, mark }).unwrap_or_default();
+        let (index, end) = (self.state.feeds.0.get(&member), self.feed_end(member));
         let left = (after == end || after.count < end.count).then(|| end.count - after.count)?;
         // Even a scan that takes nothing must compare the cursor's checksum. Otherwise a cursor from
         // a discarded history would get a page whenever other partitions had filled it.
@@ -139,6 +141,12 @@ impl Books {
         let count = trees.first().map_or(0, |newest| newest.first + newest.len);
         let left = count.checked_sub(request.after.count)?;
         (end.closed >= request.completed).then(|| self.scan_of(request, trees, left, end.closed))
+    }
+
+    /// The cursor after the member's newest item.
+    pub fn feed_end(&self, member: MemberId) -> FeedCursor {
+        let index = self.state.feeds.0.get(&member);
+        index.map(|&Index { count, mark, .. }| FeedCursor { count, mark }).unwrap_or_default()
     }
 
     /// It must be called between two epochs.
@@ -203,10 +211,8 @@ impl FeedScan {
                     trees.extend(tree.children(distances)?.into_iter().rev());
                 }
                 record if len == 1 => {
-                    let (item, cutoff, mark) = match record {
-                        Record::ByOperator(at) => FeedItem::read(&record_at(at)?, member, true)?,
-                        _ => FeedItem::read(&record, member, false)?,
-                    };
+                    let (item, cutoff, mark) =
+                        FeedItem::of_listed(record, member, &mut *record_at)?;
                     if first == compared {
                         let mut expected = after;
                         if has_next {

@@ -3,9 +3,10 @@
 use std::mem;
 
 use meridian_ledger::{
-    AdminAction, AdminOp, ArchiveOffset, Balance, CallRef, Command, CutTag, CutoffNumber,
-    FeedCursor, FeedRequest, Line, Movement, Partition, PartitionId, Period, Placement, Rebuild,
-    Record, Request, Rest, Scan, ScanResult, StatementRequest, TimeSpan, Timestamp, TransferId,
+    AdminAction, AdminOp, ArchiveBatch, ArchiveOffset, Balance, CallRef, Command, CutTag,
+    CutoffNumber, FeedCursor, FeedNews, FeedRequest, FeedTail, Line, Movement, Partition,
+    PartitionId, Period, Placement, Rebuild, Record, Request, Rest, Scan, ScanResult,
+    StatementRequest, TimeSpan, Timestamp, TransferId,
 };
 
 use crate::bank::{opening, transfer};
@@ -93,6 +94,125 @@ fn ids(movements: &[Movement]) -> Vec<u128> {
 
 fn line_ids(lines: &[Line]) -> Vec<u128> {
     lines.iter().map(|line| line.movement.transfer.0).collect()
+}
+
+/// Member 2's feed, read from a tail.
+struct Follower {
+    tail: FeedTail,
+    /// How much of the archive the tail has been given.
+    sent: usize,
+    place: FeedCursor,
+}
+
+impl Follower {
+    fn new(ledger: &Ledger, bytes_max: usize) -> Self {
+        let (member, partition) = (2.try_into().unwrap(), &ledger.partition);
+        let (mut tail, place) =
+            (FeedTail::new(PartitionId(0), bytes_max), partition.feed_end(member));
+        tail.take(FeedNews::Stable(partition.epoch_end().into()), &mut Vec::new());
+        let end = (member, place, partition.archive_end());
+        tail.take(FeedNews::Followed(end.into()), &mut Vec::new());
+        Self { tail, sent: ledger.archive.len(), place }
+    }
+
+    /// Gives the tail the ledger's new records. Returns whether the member is woken.
+    fn push(&mut self, ledger: &Ledger) -> bool {
+        let (start, mut woken) = (mem::replace(&mut self.sent, ledger.archive.len()), Vec::new());
+        let bytes = ledger.archive[start..].to_vec();
+        let batch = ArchiveBatch { bytes, ..ArchiveBatch::at(ArchiveOffset(start as u64)) };
+        self.tail.take(FeedNews::Records(batch.into()), &mut woken);
+        self.tail.take(FeedNews::Stable(ledger.partition.epoch_end().into()), &mut woken);
+        !woken.is_empty()
+    }
+
+    fn request(&self, room: u16) -> FeedRequest {
+        let (member, completed) = (2.try_into().unwrap(), CutoffNumber(0));
+        FeedRequest { member, after: self.place, completed, room, share: room }
+    }
+
+    /// Returns the page's length, unless the tail has none. The page must be the one that a scan gives.
+    fn turn_page(&mut self, ledger: &Ledger, room: u16) -> Option<usize> {
+        let page = self.tail.read(self.request(room))?;
+        let (ScanResult::Feed(scanned), _) = ledger.answer(self.request(room)) else {
+            panic!("the tail accepts a cursor that a scan refuses")
+        };
+        assert_eq!(
+            (&page.items, page.complete_through),
+            (&scanned.items, scanned.complete_through)
+        );
+        page.items.iter().for_each(|item| self.place.pass(item));
+        Some(page.items.len())
+    }
+}
+
+#[test]
+fn a_tail_gives_the_pages_of_a_scan_and_wakes_only_for_its_members_news() {
+    let mut ledger = Ledger::new();
+    ledger.pay(0..7, 1, 2);
+    let mut follower = Follower::new(&ledger, 1 << 20);
+    ledger.pay(10..20, 1, 3);
+    assert!(!follower.push(&ledger));
+    ledger.pay(20..60, 1, 2);
+    assert!(follower.push(&ledger));
+    let pages = [0, 1, 30, 30, 30].map(|room| follower.turn_page(&ledger, room).unwrap());
+    assert_eq!(pages, [0, 1, 30, 9, 0]);
+    ledger.cut_off(1_000);
+    assert!(follower.push(&ledger));
+    assert_eq!(follower.turn_page(&ledger, 5), Some(0));
+}
+
+#[test]
+fn a_tail_stays_within_its_memory_and_leaves_a_stalled_follower_to_the_archive() {
+    let mut ledger = Ledger::new();
+    let mut follower = Follower::new(&ledger, 20_000);
+    for round in 0..50 {
+        ledger.pay(round * 10..round * 10 + 10, 1, 2);
+        follower.push(&ledger);
+        assert!(follower.tail.bytes() <= 20_000);
+    }
+    assert_eq!(follower.turn_page(&ledger, 1_000), None);
+    ledger.turn_page(2, &mut follower.place, 470);
+    assert_eq!(follower.turn_page(&ledger, 1_000), Some(30));
+    (0..2).for_each(|_| follower.tail.sweep(&mut Vec::new()));
+    assert_eq!((follower.tail.bytes(), follower.turn_page(&ledger, 1)), (0, None));
+}
+
+#[test]
+fn a_tail_answers_no_cursor_of_another_history() {
+    let [mut ledger, mut other] = [(); 2].map(|()| Ledger::new());
+    let mut follower = Follower::new(&ledger, 1 << 20);
+    other.pay(0..3, 3, 2);
+    other.turn_page(2, &mut follower.place, 3);
+    for id in 10..15 {
+        ledger.pay([id], 1, 2);
+        follower.push(&ledger);
+        assert_eq!([0, 9].map(|room| follower.turn_page(&ledger, room)), [None; 2]);
+    }
+    // Nor one that has completed a cut-off of which this history has later postings.
+    ledger.cut_off(1_000);
+    follower.push(&ledger);
+    follower.place = Follower::new(&Ledger::new(), 0).place;
+    assert!(follower.tail.read(follower.request(9)).is_some());
+    for completed in [1, 2].map(CutoffNumber) {
+        assert!(follower.tail.read(FeedRequest { completed, ..follower.request(9) }).is_none());
+    }
+}
+
+#[test]
+fn a_tail_with_a_flipped_bit_or_a_gap_gives_no_page_and_wakes_its_follower() {
+    let mut ledger = Ledger::new();
+    let before = Ledger { partition: ledger.restored().partition, archive: ledger.archive.clone() };
+    ledger.pay(0..2, 1, 2);
+    for bit in before.archive.len() * 8..ledger.archive.len() * 8 {
+        let mut follower = Follower::new(&before, 1 << 20);
+        ledger.archive[bit / 8] ^= 1 << (bit % 8);
+        assert!(follower.push(&ledger));
+        ledger.archive[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(follower.turn_page(&ledger, 9), None);
+    }
+    let mut follower = Follower { sent: ledger.archive.len(), ..Follower::new(&before, 1 << 20) };
+    assert!(follower.push(&ledger));
+    assert_eq!(follower.turn_page(&ledger, 9), None);
 }
 
 #[test]

@@ -211,6 +211,7 @@ impl ExecutionStage {
             Message::Response(origin, response, _) => {
                 self.gateway.on_response(origin, response, outbox)
             }
+            Message::FeedNews(partition, news) => self.gateway.live_feeds.take(partition, news),
             Message::DiskSpace(it) => self.reserve.heard(from, it, replicator.topology(), outbox),
             Message::History(status) => self.offloading.heard(from, status, outbox.now),
             Message::Copying(progress) => self.state_transfers.heard(from, progress, outbox.now),

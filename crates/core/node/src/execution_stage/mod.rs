@@ -101,7 +101,7 @@ impl ExecutionStage {
             unchecked_steps: UncheckedSteps::default(),
             announced: Epoch::default(),
             leaving: Vec::new(),
-            gateway: Gateway::new(config.me, incarnation, config.placement),
+            gateway: Gateway::new(&config, incarnation),
             resumption: Resumption::new(
                 config.placement.all().count(),
                 config.tuning.await_followers_for,

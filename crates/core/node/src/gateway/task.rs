@@ -49,6 +49,7 @@ pub(super) enum Task {
         partition: PartitionId,
     },
     Query(Box<dyn HistoryQuery>),
+    LiveFeed(Box<Sealed<Feed>>),
     /// Opens accounts. `shares` holds the openings whose results have yet to come, and `results`
     /// has a slot for every opening of the call.
     Open {
@@ -118,7 +119,8 @@ impl Task {
                 Ok(Self::query(Feed::new(query, caller, *placement, config.ledger_id)?))
             }
             Call::LiveFeed(query) => {
-                Ok(Self::query(Feed::new(query, caller, *placement, config.ledger_id)?.live()))
+                let feed = Feed::new(query, caller, *placement, config.ledger_id)?.live();
+                Ok(Self::LiveFeed(Box::new(feed.into())))
             }
             Call::Statement(query) => Ok(Self::query(Statement::new(*query, caller, config)?)),
             Call::OpenAccounts(openings, _) if openings.is_empty() => {
@@ -213,6 +215,7 @@ impl Task {
             Self::Operator(it) => it.task.cost(partitions),
             Self::Balance { .. }
             | Self::Query(_)
+            | Self::LiveFeed(_)
             | Self::Admin(_)
             | Self::Funding(_)
             | Self::Step(_)
@@ -238,6 +241,7 @@ impl Task {
             Self::Transfer(task) => task.unchecked().involves(test),
             Self::Balance { partition, .. } => test(*partition),
             Self::Query(query) => query.involves(&test),
+            Self::LiveFeed(feed) => feed.involves(&test),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
             Self::Admin(_) | Self::ConfirmBlocks(_) => test(AuditLog::ADMIN_PARTITION),
             Self::Proposal(task) => task.involves(test),
@@ -257,6 +261,7 @@ impl Task {
                 outbox.read(partition, origin, Query::Account(*account))
             }
             Self::Query(query) => query.start(origin, outbox),
+            Self::LiveFeed(feed) => feed.start(origin, outbox),
             Self::Open { shares, batch, .. } => {
                 for Share { partition, openings, .. } in shares {
                     outbox.log(*partition, Command::Open(origin, openings.to_vec(), ***batch));
@@ -303,6 +308,7 @@ impl Task {
                 None => Reply::UnknownAccount,
             }),
             (Self::Query(query), response) => query.on_response(response, origin, outbox),
+            (Self::LiveFeed(feed), response) => feed.on_response(response, origin, outbox),
             (Self::Open { shares, results, .. }, Response::Opened(partition, opened)) => {
                 for share in shares.extract_if(.., |share| share.partition == partition) {
                     results.change(|results| {

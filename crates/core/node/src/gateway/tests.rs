@@ -29,7 +29,7 @@ impl Fixture {
             Outbox::new(me, 1, 1, Time::ZERO),
         );
         outbox.routes[0] = route;
-        let mut gateway = Gateway::new(me, 1, placement);
+        let mut gateway = Gateway::new(&config, 1);
         for id in 0..count {
             let call = Call::Balance(1.try_into().unwrap());
             gateway.call(CallId(id), Caller::Operator, call, Round::default, &config, &mut outbox);

@@ -9,7 +9,7 @@ mod barriers;
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
-use ledger::{CallRef, Command, Epoch, PartitionId, Timestamp};
+use ledger::{CallRef, Command, Epoch, FeedNews, PartitionId, Timestamp};
 use replication::{NodeId, NodeSet, Proof, Route};
 
 pub(crate) use self::barriers::Barriers;
@@ -276,6 +276,10 @@ impl Outbox {
         } else {
             self.effects.push(Effect::Send(to, message));
         }
+    }
+
+    pub fn feed_news(&mut self, partition: PartitionId, news: FeedNews) {
+        self.local.push_back(Message::FeedNews(partition, news));
     }
 
     pub fn disk(&mut self, job: Job) {

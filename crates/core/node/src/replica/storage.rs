@@ -12,8 +12,8 @@ use std::mem;
 use std::sync::Arc;
 
 use ledger::{
-    ArchiveBatch, ArchiveOffset, BackupCut, CheckpointImage, Entry, Epoch, EpochEnd, FeedRequest,
-    FeedScan, Partition, Scan, StandbyCut, VerifyImage, Watermark,
+    ArchiveBatch, ArchiveOffset, BackupCut, CheckpointImage, Entry, Epoch, EpochEnd, FeedNews,
+    FeedRequest, FeedScan, Partition, PartitionId, Scan, StandbyCut, VerifyImage, Watermark,
 };
 use replication::Applied;
 
@@ -143,6 +143,13 @@ impl Storage {
     }
 }
 
+/// The archive and the gateway's live feeds share the batch.
+fn submit(partition: PartitionId, records: ArchiveBatch, outbox: &mut Outbox) {
+    let records = Arc::new(records);
+    outbox.feed_news(partition, FeedNews::Records(records.clone()));
+    outbox.disk(Job::Archive(partition, records));
+}
+
 impl Replica {
     /// Starts again from a peer's checkpoint, which came with all the records up to it.
     pub(super) fn replace_storage(&mut self, ledger: &Partition, outbox: &mut Outbox) {
@@ -257,6 +264,7 @@ impl Replica {
     pub(super) fn store_finished_epoch(&mut self, outbox: &mut Outbox) {
         let ledger = self.executor.partition_mut();
         self.storage.unstable_ends.push_back((ledger.epoch(), ledger.epoch_end()));
+        self.followers.note_finished(ledger.epoch(), ledger.epoch_end());
         let uploaded = ledger.watermark().offset();
         let has_risen = mem::replace(&mut self.storage.uploaded, uploaded) < uploaded;
         let images = [
@@ -278,6 +286,7 @@ impl Replica {
             self.take_records();
         }
         self.release_stable(outbox);
+        self.push_to_followers(outbox);
     }
 
     /// Takes the new records about once in each tick, so that the disk gets them in large batches.
@@ -287,6 +296,7 @@ impl Replica {
             self.take_records();
             self.release_stable(outbox);
         }
+        self.push_to_followers(outbox);
         let Storage { checkpoint, checkpoint_asked_at, .. } = &mut self.storage;
         if checkpoint_asked_at.is_some_and(|at| outbox.now >= at + CHECKPOINT_PATIENCE) {
             *checkpoint = Checkpoint::None;
@@ -318,12 +328,29 @@ impl Replica {
         })
     }
 
+    /// Tells the gateway how far its live feeds may be read, and first sends the records for that if they are due.
+    fn push_to_followers(&mut self, outbox: &mut Outbox) {
+        let stable_end = self.storage.stable_end;
+        if self.followers.take_turn(stable_end, outbox.now) {
+            let Storage { unstable, submitted, .. } = &self.storage;
+            let are_taken = *submitted >= stable_end.offset || !unstable.is_empty();
+            if !are_taken && self.executor.is_between_epochs() {
+                self.take_records();
+                self.release_stable(outbox);
+            }
+            self.submit_stable_part(outbox);
+        }
+        if self.storage.submitted == stable_end.offset {
+            self.followers.announce(self.id, stable_end, outbox);
+        }
+    }
+
     /// Splits the stable records off the oldest batch. It fails if something else must reach the disk first.
     fn submit_stable_part(&mut self, outbox: &mut Outbox) -> Option<()> {
         let Storage { unstable, submitted, stable_end, .. } = &mut self.storage;
         if *submitted < stable_end.offset {
             let (_, Output::Records(oldest)) = unstable.front_mut()? else { return None };
-            outbox.disk(Job::Archive(self.id, oldest.take_before(stable_end.offset)));
+            submit(self.id, oldest.take_before(stable_end.offset), outbox);
             *submitted = stable_end.offset;
             if oldest.bytes.is_empty() {
                 unstable.pop_front();
@@ -353,7 +380,7 @@ impl Replica {
             match output {
                 Output::Records(records) => {
                     storage.submitted = records.end();
-                    outbox.disk(Job::Archive(self.id, records));
+                    submit(self.id, records, outbox);
                 }
                 Output::Scan(scan) => outbox.scans.push(scan),
                 Output::VerifyImage(image) => outbox.effects.push(Effect::VerifyImage(image)),

@@ -57,7 +57,7 @@ fn every_id_is_found_while_the_index_is_flushed_and_merged_and_after_a_crash() {
 fn the_node_hears_how_far_the_archive_has_come() {
     let (machine, mut books, _) = Machine::with_history(1);
     let (batch, _) = books.settle(20_000);
-    machine.submit(Job::Archive(PARTITION, batch.clone()));
+    machine.submit(Job::Archive(PARTITION, batch.clone().into()));
     assert!(
         matches!(machine.next_or_progress(), Ok(Done::Archived(PARTITION, end)) if end == batch.end())
     );
@@ -70,7 +70,7 @@ fn a_torn_tail_is_cut_off_and_the_replay_makes_the_same_bytes_again() {
     for tear in tears {
         let (mut machine, mut books, kept) = Machine::with_history(50);
         let (unsynced, replayed) = books.settle(50);
-        machine.submit(Job::Archive(PARTITION, unsynced.clone()));
+        machine.submit(Job::Archive(PARTITION, unsynced.clone().into()));
         machine.expect_archive_end(unsynced.end());
         let whole = machine.archive_bytes();
         machine.crash();
@@ -83,7 +83,7 @@ fn a_torn_tail_is_cut_off_and_the_replay_makes_the_same_bytes_again() {
             [LookupResult::AbsentBelow(unsynced.start)]
         );
         assert_eq!(len_of(&machine.path(FIRST_SEGMENT)), torn_at.0);
-        machine.submit(Job::Archive(PARTITION, unsynced));
+        machine.submit(Job::Archive(PARTITION, unsynced.into()));
         machine.expect_to_recall(&[kept, replayed].concat());
         assert!(machine.archive_bytes() == whole);
     }
@@ -278,7 +278,7 @@ fn an_index_is_not_rebuilt_past_damage_that_may_hide_an_id() {
 #[test]
 fn an_index_that_knows_more_than_its_archive_is_thrown_away() {
     let (mut machine, (mut books, opened)) = (Machine::founder(&[PARTITION]), open_books());
-    machine.submit(Job::Archive(PARTITION, opened));
+    machine.submit(Job::Archive(PARTITION, opened.into()));
     let decisions = machine.settle(&mut books, MANY);
     wait_for_a_run(&machine);
     machine.crash();
@@ -287,7 +287,7 @@ fn an_index_that_knows_more_than_its_archive_is_thrown_away() {
     machine.start();
     let (mut books, opened) = open_books();
     books.counting_ids = true;
-    machine.submit(Job::Archive(PARTITION, opened));
+    machine.submit(Job::Archive(PARTITION, opened.into()));
     machine.expect_to_recall(&machine.settle(&mut books, 10));
     machine.expect_archive_end(books.ledger.archive_end());
     assert_eq!(
@@ -405,7 +405,7 @@ fn each_step_of_a_payment_is_found_under_its_own_key_in_memory_and_in_a_run() {
         expected.extend((number % 101 == 0).then_some((step, at)));
         if number == 1_000 || number + 1 == MANY as u128 {
             let next = ArchiveBatch::at(batch.end());
-            machine.submit(Job::Archive(PARTITION, std::mem::replace(&mut batch, next)));
+            machine.submit(Job::Archive(PARTITION, std::mem::replace(&mut batch, next).into()));
             if number > 1_000 {
                 wait_for_a_run(&machine);
             }

@@ -69,7 +69,7 @@ fn an_archive_with_a_gap_never_passes_for_a_whole_one() {
     assert_eq!(machine.restart().missing_history, [(PARTITION, missing)]);
     let batch = books.settle(100).0;
     for it in [&source, &machine] {
-        it.submit(Job::Archive(PARTITION, batch.clone()));
+        it.submit(Job::Archive(PARTITION, batch.clone().into()));
         it.checkpoint(&books, 11);
     }
 
@@ -101,7 +101,9 @@ fn a_backfill_goes_on_after_each_crash_and_never_calls_an_old_id_new() {
     let (mut received, mut was_indexed_early) = (0, false);
     while machine.path(GAP).exists() {
         let batch = books.settle(100).0;
-        [&source, &machine].iter().for_each(|it| it.submit(Job::Archive(PARTITION, batch.clone())));
+        [&source, &machine]
+            .iter()
+            .for_each(|it| it.submit(Job::Archive(PARTITION, batch.clone().into())));
         let wire = machine.wire.clone();
         machine.wire.after(1_200_000, move |_| {
             wire.hide_sources(true);
@@ -131,7 +133,7 @@ fn a_gap_is_not_filled_from_another_history() {
     let (mut machine, missing) = newcomer_with_a_gap(&source);
     let (stranger, (mut books, opened)) = (Machine::founder(&[PARTITION]), open_books());
     books.counting_ids = true;
-    stranger.submit(Job::Archive(PARTITION, opened));
+    stranger.submit(Job::Archive(PARTITION, opened.into()));
     stranger.settle(&mut books, TRANSFERS);
     stranger.checkpoint(&books, 10);
     machine.connect_to(&stranger);
@@ -148,7 +150,7 @@ fn a_backup_fills_a_gap_that_no_peer_can_unless_it_is_too_old_or_of_another_hist
     let (mut machine, missing) = newcomer_with_a_gap(&source);
     let (stranger, (mut other_books, opened)) = (Machine::founder(&[PARTITION]), open_books());
     other_books.counting_ids = true;
-    stranger.submit(Job::Archive(PARTITION, opened));
+    stranger.submit(Job::Archive(PARTITION, opened.into()));
     stranger.settle(&mut other_books, TRANSFERS);
     stranger.checkpoint(&other_books, 10);
     let fill = |machine: &mut Machine, backup: &[u8]| {
@@ -202,7 +204,7 @@ fn a_gap_that_a_failed_fetch_has_left_gives_way_to_the_nodes_own_records() {
     };
     assert!(matches!(machine.run(fetch), Done::FetchFailed(_)) && machine.path(GAP).exists());
     let (mut books, opened) = open_books();
-    machine.submit(Job::Archive(PARTITION, opened));
+    machine.submit(Job::Archive(PARTITION, opened.into()));
     machine.settle(&mut books, TRANSFERS);
     machine.checkpoint(&books, 10);
     assert!(machine.archive_bytes() == source.archive_bytes());

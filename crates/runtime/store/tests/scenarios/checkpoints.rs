@@ -57,7 +57,7 @@ fn a_node_that_has_lost_a_checkpoint_keeps_its_log_and_its_other_partitions() {
         let (mut machine, ..) = Machine::with_history(50);
         let (other, mut books) = (PartitionId(1), Books::new(PartitionId(1)));
         machine.run(Job::Hold(other));
-        machine.submit(Job::Archive(other, books.open(10)));
+        machine.submit(Job::Archive(other, books.open(10).into()));
         machine.checkpoint(&books, 7);
         machine.log([GroupWrite { compact_below: Some(10), ..entries(0, 1..12, 1) }]);
         machine.log([GroupWrite { compact_below: Some(8), ..entries(1, 1..9, 1) }]);
@@ -129,13 +129,13 @@ fn a_log_that_is_compacted_to_its_end_follows_on_from_the_checkpoint() {
 /// A founder whose checkpoint 20 is far larger than what a few transfers change.
 fn with_many_accounts() -> (Machine, Books) {
     let (machine, mut books) = (Machine::founder(&[PARTITION]), Books::new(PARTITION));
-    machine.submit(Job::Archive(PARTITION, books.open(50_000)));
+    machine.submit(Job::Archive(PARTITION, books.open(50_000).into()));
     machine.checkpoint(&books, 20);
     (machine, books)
 }
 
 fn go_on(machine: &Machine, books: &mut Books, index: u64) {
-    machine.submit(Job::Archive(PARTITION, books.open(300)));
+    machine.submit(Job::Archive(PARTITION, books.open(300).into()));
     machine.settle(books, 20);
     machine.checkpoint(books, index);
 }
@@ -185,7 +185,7 @@ fn checkpoints_in_a_hurry_put_the_whole_image_off_but_not_for_ever() {
 fn opening_accounts_does_not_make_the_old_ones_be_written_again() {
     let (mut machine, mut books) = with_many_accounts();
     for index in 21..24 {
-        machine.submit(Job::Archive(PARTITION, books.open(50_000)));
+        machine.submit(Job::Archive(PARTITION, books.open(50_000).into()));
         machine.checkpoint(&books, index);
     }
     assert_eq!(files_in(&machine.path("checkpoints")).len(), 4);
@@ -235,7 +235,7 @@ fn corrupt_a_balance(bytes: &mut [u8]) {
 /// A founder whose checkpoint 10 holds accounts that have never been used.
 fn with_dormant_accounts() -> (Machine, Books) {
     let (machine, (books, opened)) = (Machine::founder(&[PARTITION]), open_books());
-    machine.submit(Job::Archive(PARTITION, opened));
+    machine.submit(Job::Archive(PARTITION, opened.into()));
     machine.checkpoint(&books, 10);
     (machine, books)
 }

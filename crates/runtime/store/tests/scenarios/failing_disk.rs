@@ -48,7 +48,7 @@ fn a_full_disk_under_a_checkpoint_leaves_the_one_before() {
 fn a_checkpoint_is_not_installed_unless_its_archive_is_durable() {
     let (machine, (books, opened)) = (Machine::founder(&[PARTITION]), open_books());
     symlink("/dev/null", machine.path("archive/0/000000000000.segment")).unwrap();
-    machine.submit(Job::Archive(PARTITION, opened));
+    machine.submit(Job::Archive(PARTITION, opened.into()));
     machine.submit(books.checkpoint(10));
     assert!(matches!(machine.next(), Err(Error::Disk { .. })));
     assert!(!machine.path("checkpoints/0").exists());

@@ -29,7 +29,7 @@ fn books_with(count: usize, place: usize, start: &[u8]) -> (Books, Vec<ArchiveBa
 
 fn replica(books: &Books, batches: &[ArchiveBatch]) -> Machine {
     let machine = Machine::founder(&[PARTITION]);
-    batches.iter().for_each(|batch| machine.submit(Job::Archive(PARTITION, batch.clone())));
+    batches.iter().for_each(|batch| machine.submit(Job::Archive(PARTITION, batch.clone().into())));
     machine.checkpoint(books, 10);
     machine
 }

@@ -16,7 +16,7 @@ use crate::machine::{Machine, PARTITION, flip, open_books, wait_until};
 fn go_on_differently(machine: &Machine, transfers: usize) -> (Books, Vec<Settled>) {
     let (mut books, opened) = open_books();
     books.counting_ids = true;
-    machine.submit(Job::Archive(PARTITION, opened));
+    machine.submit(Job::Archive(PARTITION, opened.into()));
     let decisions = machine.settle(&mut books, transfers);
     (books, decisions)
 }
@@ -155,7 +155,9 @@ fn a_fetch_does_not_overtake_the_records_of_the_replay() {
     let (lost, decisions) = own.settle(1);
     let replayed = Replayed { epoch: own.ledger.epoch(), archive_end: lost.end() };
     assert!(matches!(machine.fetch_after(replayed), Done::FetchFailed(_)));
-    [opened, lost].into_iter().for_each(|batch| machine.submit(Job::Archive(PARTITION, batch)));
+    [opened, lost]
+        .into_iter()
+        .for_each(|batch| machine.submit(Job::Archive(PARTITION, batch.into())));
     machine.expect_to_recall(&decisions);
     assert!(matches!(machine.fetch_after(replayed), Done::FetchContradicted(..)));
 }

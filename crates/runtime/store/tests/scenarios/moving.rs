@@ -21,7 +21,9 @@ fn a_partition_that_returns_has_nothing_of_its_earlier_stay() {
     assert!(machine.fetch().is_some());
     let (last, more) = books.settle(1_000);
     decisions.extend(more);
-    [&source, &machine].iter().for_each(|it| it.submit(Job::Archive(PARTITION, last.clone())));
+    [&source, &machine]
+        .iter()
+        .for_each(|it| it.submit(Job::Archive(PARTITION, last.clone().into())));
     source.checkpoint(&books, 20);
 
     leave_and_return(&machine);

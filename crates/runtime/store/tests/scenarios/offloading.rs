@@ -41,7 +41,7 @@ struct Sites {
 fn replica(segments: u64, counting_ids: bool) -> (Machine, Books, Vec<Settled>) {
     let (machine, (mut books, opened)) = (Machine::founder(&[PARTITION]), open_books());
     books.counting_ids = counting_ids;
-    machine.submit(Job::Archive(PARTITION, opened));
+    machine.submit(Job::Archive(PARTITION, opened.into()));
     let mut decisions = Vec::new();
     while books.ledger.archive_end().0 < segments * SEGMENT_LEN + (1 << 20) {
         let settled = machine.settle(&mut books, 1_000).into_iter().enumerate();

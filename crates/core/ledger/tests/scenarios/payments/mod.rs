@@ -8,10 +8,10 @@ mod returns;
 mod storage;
 
 use meridian_ledger::{
-    Amount, ArchiveOffset, CallRef, Command, Deadline, Event, FeedCursor, FeedItem, FeedRequest,
-    FollowUp, Foregone, HoldEvent, Leg, Payment, PaymentStep, Placement, Preparation, ReturnId,
-    Rules, Scan, ScanResult, StepAction, StepDecision, StepKey, StepOutcome, StepRequest,
-    Timestamp, TransferId, Upgrade,
+    Amount, ArchiveBatch, ArchiveOffset, CallRef, Command, Deadline, Event, FeedCursor, FeedItem,
+    FeedNews, FeedRequest, FeedTail, FollowUp, Foregone, HoldEvent, Leg, Payment, PaymentStep,
+    Placement, Preparation, ReturnId, Rules, Scan, ScanResult, StepAction, StepDecision, StepKey,
+    StepOutcome, StepRequest, Timestamp, TransferId, Upgrade,
 };
 
 use crate::bank::{ADMIN, Bank, account};
@@ -195,7 +195,17 @@ impl Bank {
             };
             page.items.pop().inspect(|item| after.pass(item))
         };
-        std::iter::from_fn(turn_page).collect()
+        let items = Vec::from_iter(std::iter::from_fn(turn_page));
+
+        // A live feed must show the same.
+        let mut tail = FeedTail::new(replica.partition().id(), usize::MAX);
+        let (after, mut batch) = (FeedCursor::default(), ArchiveBatch::default());
+        replica.archive.iter().for_each(|(_, record)| _ = batch.push(record));
+        tail.take(FeedNews::Followed((member, after, batch.start).into()), &mut Vec::new());
+        tail.take(FeedNews::Records(batch.into()), &mut Vec::new());
+        let request = FeedRequest { member, after, completed, room: u16::MAX, share: u16::MAX };
+        assert_eq!(tail.read(request).expect("the tail has everything").items, items);
+        items
     }
 
     pub fn notices(&self, number: u64) -> Vec<HoldEvent> {

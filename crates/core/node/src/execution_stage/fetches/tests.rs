@@ -126,7 +126,7 @@ impl Stage {
                 Effect::Disk(job) => match job {
                     Job::Archive(PARTITION, batch) => {
                         assert_eq!(batch.start, self.archive.end(), "a gap or an overlap");
-                        self.archive.bytes.extend(batch.bytes);
+                        self.archive.bytes.extend(&batch.bytes);
                     }
                     Job::Fetch { replayed, .. } => {
                         assert_eq!(replayed.archive_end, self.archive.end());

@@ -14,6 +14,8 @@
 //! - Two replicas refuse it, since one may be damaged. One that is merely behind refuses nothing until it has passed
 //!   a barrier.
 
+mod live;
+
 use std::mem;
 
 use ledger::{
@@ -24,6 +26,7 @@ use replication::{NodeId, Proof};
 use serde::Serialize;
 use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply, RetryReason};
 
+pub(in crate::gateway) use self::live::LiveFeeds;
 use super::HistoryQuery;
 use super::cursor::CursorCodec;
 use crate::message::{Query, Request, Response};
@@ -108,6 +111,41 @@ impl Feed {
 
     pub fn live(self) -> Self {
         Self { is_live: true, ..self }
+    }
+
+    /// Takes what the gateway has in memory, and returns the page unless some partition must be scanned.
+    ///
+    /// Each partition first gets an equal share of the page, so that none falls behind the others.
+    pub fn read_tails(&mut self, tails: &mut LiveFeeds) -> Option<Reply> {
+        let (member, completed, partitions) =
+            (self.member, self.completed, self.stages.len() as u16);
+        for (stage, share) in
+            [(Stage::Asked, self.room.div_ceil(partitions)), (Stage::HasMore, u16::MAX)]
+        {
+            for partition in (0..partitions).map(PartitionId) {
+                let (after, room) = (self.places[partition.index()], self.room);
+                let request = FeedRequest { member, after, completed, room, share };
+                if self.stages[partition.index()] == stage
+                    && let Some(result) = tails.read(partition, request)
+                {
+                    self.stages[partition.index()] = Stage::Asked;
+                    self.take(result);
+                }
+            }
+        }
+        (!self.stages.contains(&Stage::Asked)).then(|| self.page())
+    }
+
+    fn page(&mut self) -> Reply {
+        let complete_through = self.complete_through();
+        let completed = self.completed.max(complete_through.unwrap_or_default());
+        Reply::Feed(Box::new(FeedPage {
+            notices: mem::take(&mut self.notices),
+            postings: mem::take(&mut self.postings),
+            next: self.codec.encode(&(self.ledger, completed, &self.places)),
+            more: complete_through.is_none(),
+            complete_through: complete_through.unwrap_or_default(),
+        }))
     }
 
     fn ask(&self, origin: CallRef, outbox: &mut Outbox) {
@@ -216,12 +254,11 @@ impl HistoryQuery for Feed {
         if self.stages.contains(&Stage::Asked) {
             return None;
         }
-        let complete_through = self.complete_through();
         // A slow page goes out before it is full. If it missed its deadline, its scans would have been
         // wasted, and so would those of every retry.
         let is_empty = self.postings.is_empty() && self.notices.is_empty();
         let is_enough = self.room == 0 || (self.starts > 1 && !is_empty);
-        if !is_enough && complete_through.is_none() {
+        if !is_enough && self.complete_through().is_none() {
             self.stages
                 .iter_mut()
                 .filter(|it| **it == Stage::HasMore)
@@ -229,14 +266,7 @@ impl HistoryQuery for Feed {
             self.ask(origin, outbox);
             return None;
         }
-        let completed = self.completed.max(complete_through.unwrap_or_default());
-        Some(Reply::Feed(Box::new(FeedPage {
-            notices: mem::take(&mut self.notices),
-            postings: mem::take(&mut self.postings),
-            next: self.codec.encode(&(self.ledger, completed, &self.places)),
-            more: complete_through.is_none(),
-            complete_through: complete_through.unwrap_or_default(),
-        })))
+        Some(self.page())
     }
 }
 

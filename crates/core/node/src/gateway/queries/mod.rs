@@ -17,9 +17,9 @@ use service::{Reply, Sealed};
 
 pub(super) use self::accounts::Accounts;
 pub(super) use self::declines::Declines;
-pub(super) use self::feed::Feed;
 #[cfg(feature = "simulation")]
 pub use self::feed::cursor_of_a_lost_history;
+pub(super) use self::feed::{Feed, LiveFeeds};
 pub(super) use self::lookup::Lookup;
 pub(super) use self::statement::Statement;
 use crate::message::Response;
