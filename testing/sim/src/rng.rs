@@ -49,6 +49,8 @@ pub enum Purpose {
     Retries,
     /// Which messages are encoded and decoded on their way.
     Encoding,
+    /// Which receipts are packed in time by another thread.
+    Packing,
     /// The settings, times and failures of the object stores.
     ObjectStores,
     /// The delay, loss and duplication of what the first node sends to the second.

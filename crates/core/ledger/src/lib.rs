@@ -61,7 +61,7 @@ pub use books::directory::{AccountsCursor, AccountsPage};
 pub use command::{Command, Entry, Event, Mandate, PaymentRequest};
 pub use divergence::Divergence;
 pub use epoch::Step;
-pub use executor::{Advance, Executor};
+pub use executor::{Advance, Executor, ReceiptPacking};
 pub use intent::{Intent, IntentKey};
 pub use messages::PassMessage;
 pub use messages::receipt::Receipt;

@@ -1,6 +1,6 @@
 //! What a node asks of the program that runs it.
 
-use ledger::{Divergence, Executor, MemberId, PartitionId, VerifyImage};
+use ledger::{Divergence, Executor, MemberId, PartitionId, ReceiptPacking, VerifyImage};
 use replication::NodeId;
 use service::Reply;
 
@@ -25,6 +25,8 @@ pub enum Effect {
     VerifyImage(Box<VerifyImage>),
     /// A replica's part of a stable cut for the standby.
     StandbyCut(Box<ledger::StandbyCut>),
+    /// Work that a leader would otherwise do itself a little later. Run it on another thread.
+    PackReceipt(ReceiptPacking),
     /// This node's replica of the partition may have computed a wrong result. Stop the process, and
     /// do not use the node again. A restart executes the log afresh from the last checkpoint.
     Halt(PartitionId, Divergence),

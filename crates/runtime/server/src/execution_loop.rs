@@ -18,6 +18,7 @@ use store::Store;
 use crate::api_workers::Replies;
 use crate::inbox::{Arrival, Inboxes, Work};
 use crate::peers::Peers;
+use crate::receipt_packer::ReceiptPacker;
 use crate::supersession::Superseded;
 use crate::verifier::Verifier;
 
@@ -31,6 +32,7 @@ pub(crate) struct ExecutionLoop {
     responders: Slab<Responder>,
     replies: Replies,
     verifier: Verifier,
+    receipt_packer: ReceiptPacker,
     standby: Arc<api::StandbyLink>,
     peers: Peers,
     /// While this is set, the node answers nothing but its status.
@@ -68,6 +70,7 @@ impl ExecutionLoop {
             responders: Slab::new(),
             replies,
             verifier,
+            receipt_packer: ReceiptPacker::start(),
             standby,
             peers,
             superseded: None,
@@ -221,6 +224,7 @@ impl ExecutionLoop {
         if !replies.is_empty() {
             let _ = self.replies.send(replies);
         }
+        self.receipt_packer.submit();
         Ok(())
     }
 
@@ -268,6 +272,7 @@ impl ExecutionLoop {
                 Effect::Disk(job) => self.store.submit_within(job, patience),
                 Effect::VerifyImage(sample) => self.verifier.take(sample),
                 Effect::StandbyCut(cut) => self.standby.keep(*cut),
+                Effect::PackReceipt(packing) => self.receipt_packer.gather(packing),
                 Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
                 Effect::Halt(partition, divergence) => return Err(halt(partition, divergence)),
             }

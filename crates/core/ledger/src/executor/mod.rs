@@ -8,9 +8,10 @@
 //! Invariant: a pass sends nothing and answers nobody unless the entry and the messages that it has used
 //! still match their checksums.
 //!
-//! `mailboxes` holds the messages that it has received and sent, and `sealed_entry` notices a bit that flips
-//! in an entry.
+//! `mailboxes` holds the messages that it has received and sent, `finished_epoch` makes receipts of them, and
+//! `sealed_entry` notices a bit that flips in an entry.
 
+mod finished_epoch;
 mod mailboxes;
 mod sealed_entry;
 #[cfg(test)]
@@ -26,11 +27,13 @@ use model::{PartitionId, Timestamp};
 use crate::answers::BindingAnswers;
 use crate::books::account_table::{Alarm, RowNumber};
 use crate::epoch::Phase;
-use crate::executor::mailboxes::{Inbox, Outbox, Received};
+use crate::executor::finished_epoch::FinishedEpoch;
+pub use crate::executor::finished_epoch::ReceiptPacking;
+use crate::executor::mailboxes::{Inbox, Outbox};
 use crate::executor::sealed_entry::SealedEntry;
 use crate::messages::Body;
 use crate::messages::consumed::Consumed;
-use crate::messages::receipt::{EpochChecksums, Seal};
+use crate::messages::receipt::EpochChecksums;
 use crate::messages::shared::SharedBody;
 use crate::passes::transfers::{self, Route};
 use crate::{
@@ -50,7 +53,7 @@ pub struct Executor {
     /// The committed receipts of epochs that have not finished here.
     receipts: VecDeque<Receipt>,
     /// The epochs that have finished here, and whose receipts have not committed.
-    unreceipted: VecDeque<FinishedEpoch>,
+    unreceipted: VecDeque<Arc<FinishedEpoch>>,
     /// The epochs of the last committed entry, and of the last committed receipt.
     logged: Epoch,
     receipted: Epoch,
@@ -73,14 +76,6 @@ struct RunningEpoch {
     weight: usize,
     /// The rows of the accounts that the first pass has been asked to credit.
     credit_rows: Vec<Option<RowNumber>>,
-}
-
-#[derive(Debug)]
-struct FinishedEpoch {
-    epoch: Epoch,
-    checksums: EpochChecksums,
-    received: Received,
-    seal: Seal,
 }
 
 /// What one call of [`Executor::advance`] has done.
@@ -391,8 +386,8 @@ impl Executor {
             Some(receipt) if receipt.checksums == checksums => {}
             Some(_) => return Err(Divergence::Receipt(epoch)),
             None => {
-                let seal = Seal::new(epoch, checksums, received.times, consumed);
-                self.unreceipted.push_back(FinishedEpoch { epoch, checksums, received, seal });
+                let finished = FinishedEpoch::new((me, epoch), checksums, received, consumed);
+                self.unreceipted.push_back(finished);
             }
         }
         Ok(Advance::Finished { weight })
@@ -405,26 +400,32 @@ impl Executor {
 
     /// The receipt to log for this epoch, under the same condition.
     pub fn receipt(&self, epoch: Epoch) -> Option<Receipt> {
-        let FinishedEpoch { checksums, received, .. } = self.finished(epoch)?;
-        let messages = Consumed::pack(received.times, received.foreign(self.partition.id()));
-        Some(Receipt { epoch, checksums: *checksums, messages })
+        self.finished(epoch).map(|finished| finished.receipt().clone())
+    }
+
+    /// Lets another thread do the work of [`Self::receipt`] and [`Self::check_receipt`] in advance.
+    pub fn receipt_packing(&self, epoch: Epoch) -> Option<ReceiptPacking> {
+        self.finished(epoch).map(FinishedEpoch::packing)
+    }
+
+    /// Whether that work is done.
+    pub fn is_receipt_packed(&self, epoch: Epoch) -> bool {
+        self.finished(epoch).is_some_and(|finished| finished.is_packed())
     }
 
     /// Fails unless a receipt from [`Self::receipt`] still says what this replica did in its epoch.
     pub fn check_receipt(&self, receipt: &Receipt) -> Result<(), Divergence> {
-        let is_sound = self
-            .finished(receipt.epoch)
-            .is_some_and(|finished| receipt.seal(self.partition.id()) == Some(finished.seal));
+        let is_sound = self.finished(receipt.epoch).is_some_and(|it| it.is_proved_by(receipt));
         is_sound.then_some(()).ok_or(Divergence::Seal(receipt.epoch))
     }
 
     /// Flips a bit in the messages of each receipt that has not committed.
     #[cfg(feature = "simulation")]
     pub fn corrupt_receipts(&mut self) {
-        self.unreceipted.iter_mut().for_each(|finished| finished.received.times.sum ^= 1);
+        self.unreceipted.iter_mut().for_each(FinishedEpoch::corrupt);
     }
 
-    fn finished(&self, epoch: Epoch) -> Option<&FinishedEpoch> {
+    fn finished(&self, epoch: Epoch) -> Option<&Arc<FinishedEpoch>> {
         let place = epoch.0.checked_sub(self.unreceipted.front()?.epoch.0)?;
         self.unreceipted.get(usize::try_from(place).ok()?)
     }

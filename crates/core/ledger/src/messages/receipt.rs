@@ -54,6 +54,14 @@ impl Receipt {
         size_of::<Self>() + self.messages.len()
     }
 
+    pub(crate) fn crc(&self) -> u32 {
+        let Self { epoch, checksums: EpochChecksums { digest, traffic }, messages } = self;
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update([epoch.0, digest.0, *traffic].map(u64::to_le_bytes).as_flattened());
+        hasher.update(messages);
+        hasher.finalize()
+    }
+
     /// The seal of what a replica of partition `me` would read from this receipt, if it could.
     pub(crate) fn seal(&self, me: PartitionId) -> Option<Seal> {
         let Consumed { times, messages } = Consumed::unpack(&self.messages)?;
