@@ -15,6 +15,7 @@
 //! Invariant: a leader logs no step whose outcome depends on the [`Doubt`] that it has as it chooses the
 //! entry's time. A gateway's doubt only spares the caller the wait.
 
+mod cached;
 mod estimate;
 mod probes;
 mod steady;
@@ -28,6 +29,7 @@ use ledger::Timestamp;
 use replication::{NodeId, NodeSet};
 use service::NodeStatus;
 
+pub(crate) use self::cached::CachedClocks;
 pub(crate) use self::estimate::Doubt;
 use self::estimate::{Cause, Estimate, Heard, TOLERANCE_MS};
 use self::probes::Answer;
@@ -668,10 +670,9 @@ impl Clocks {
     }
 
     /// The time by which holds end. It is the entry's time, unless that may be too late by more than is promised.
-    pub fn expiry_time(&self, now: Time) -> Option<Timestamp> {
-        let time = self.entry_time(now)?;
-        let earliest = self.doubt_for_steps(now).map(|it| it.span.earliest);
-        Some(earliest.filter(|&it| later(it, LEAD_MAX_MS) < time).unwrap_or(time))
+    fn expiry_time_by(entry_time: Timestamp, doubt: Option<Doubt>) -> Timestamp {
+        let earliest = doubt.map(|it| it.span.earliest);
+        earliest.filter(|&it| later(it, LEAD_MAX_MS) < entry_time).unwrap_or(entry_time)
     }
 
     /// The quickest report from another location that fits this time, if nothing but slow ones speaks for it.

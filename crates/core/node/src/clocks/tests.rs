@@ -20,6 +20,10 @@ impl Clocks {
             self.readings.insert(node, reading);
         }
     }
+
+    fn expiry_time(&self, now: Time) -> Option<Timestamp> {
+        Some(Self::expiry_time_by(self.entry_time(now)?, self.doubt_for_steps(now)))
+    }
 }
 
 /// The first reading is the leader's.
@@ -79,6 +83,19 @@ fn a_jump_of_the_leaders_monotonic_clock_does_not_move_the_time() {
     assert_eq!(clocks.entry_time(jumped), None);
     [1, 2].into_iter().for_each(|peer| clocks.note(NodeId(peer), Timestamp(RIGHT), jumped));
     assert_eq!(clocks.entry_time(jumped), Some(Timestamp(RIGHT)));
+}
+
+#[test]
+fn a_cached_time_outlasts_neither_its_instant_nor_a_new_reading() {
+    let (mut clocks, next) = (CachedClocks::new(clocks(&[RIGHT; 2])), Time::from_millis(1));
+    assert_eq!(clocks.entry_time(Time::ZERO), Some(Timestamp(RIGHT)));
+    assert_eq!(clocks.entry_time(next), Some(Timestamp(RIGHT + 1)));
+    assert_eq!(clocks.doubt_for_steps(next), None);
+    let slow = Timestamp(RIGHT - 3_600_000);
+    clocks.note(NodeId(1), slow, next);
+    assert_eq!(clocks.entry_time(next), Some(later(slow, LEAD_MAX_MS)));
+    assert_eq!(clocks.expiry_time(next), Some(later(slow, LEAD_MAX_MS)));
+    assert!(clocks.doubt_for_steps(next).is_some());
 }
 
 #[test]

@@ -6,14 +6,13 @@
 //!
 //! To the rest of the node that is a delay in the network.
 
-use std::cell::LazyCell;
 use std::collections::VecDeque;
 
 use ledger::{Command, PartitionId, PaymentRequest, StepAction, Timestamp};
 use replication::NodeId;
 
 use super::estimate::time_limit;
-use super::{ASK_WITNESS_EVERY, Clocks};
+use super::{ASK_WITNESS_EVERY, CachedClocks, Clocks};
 use crate::{CheckValue, Message, Time};
 
 const ASK_EVERY: Time = Time::from_millis(1);
@@ -29,12 +28,12 @@ pub(crate) struct UncheckedSteps {
 
 impl UncheckedSteps {
     /// Returns the batch, unless it must wait.
-    pub fn pass(&mut self, batch: Batch, clocks: &Clocks, now: Time) -> Option<Batch> {
+    pub fn pass(&mut self, batch: Batch, clocks: &CachedClocks, now: Time) -> Option<Batch> {
         let must_wait = if clocks.is_checked_by_witness() {
             batch.1.iter().any(depends_on_the_time)
         } else {
-            let time = LazyCell::new(|| clocks.entry_time(now));
-            batch.1.iter().filter_map(limit_of).any(|limit| Clocks::is_near(*time, limit))
+            let is_near = |limit| Clocks::is_near(clocks.entry_time(now), limit);
+            batch.1.iter().filter_map(limit_of).any(is_near)
         };
         if !must_wait {
             return Some(batch);

@@ -15,7 +15,7 @@ use replication::{Overview, Topology};
 use service::Status;
 
 pub use self::poll::Scope;
-use crate::clocks::{Clocks, UncheckedSteps};
+use crate::clocks::{CachedClocks, Clocks, UncheckedSteps};
 use crate::disk::Checkpoint;
 use crate::exchange::Exchange;
 use crate::gateway::{FullQueues, Gateway};
@@ -39,7 +39,9 @@ pub struct ExecutionStage {
     reported_rules: Option<Rules>,
     run_side_by_side: RunSideBySide,
     exchange: Exchange,
-    clocks: Clocks,
+    clocks: CachedClocks,
+    /// Whether an epoch was due at the last poll, and the clocks gave no time for it.
+    lacks_time: bool,
     unchecked_steps: UncheckedSteps,
     /// The latest epoch that the other leaders have been told of, by this node or by one of them.
     announced: Epoch,
@@ -97,7 +99,8 @@ impl ExecutionStage {
             reported_rules: None,
             run_side_by_side,
             exchange: Exchange::default(),
-            clocks,
+            clocks: CachedClocks::new(clocks),
+            lacks_time: false,
             unchecked_steps: UncheckedSteps::default(),
             announced: Epoch::default(),
             leaving: Vec::new(),

@@ -92,7 +92,7 @@ impl ExecutionStage {
         } else if self.unfinished || !self.outbox.local.is_empty() {
             return self.outbox.now;
         }
-        self.epoch_due().into_iter().fold(self.next_tick, Time::min)
+        self.epoch_due().filter(|_| !self.lacks_time).into_iter().fold(self.next_tick, Time::min)
     }
 
     fn read_clocks(&mut self) {
@@ -131,16 +131,12 @@ impl ExecutionStage {
         Ok(())
     }
 
-    /// When a leader on this node should start a new epoch.
+    /// When a leader on this node should start a new epoch, if the clocks then give a time.
     fn epoch_due(&self) -> Option<Time> {
         let Self { config, exchange, replicator, .. } = self;
         let apart = self.outbox.is_apart;
         let due = |it: &Replica| it.epoch_due(exchange.goals, apart, &config.tuning, replicator);
-        self.replicas
-            .values()
-            .filter_map(due)
-            .min()
-            .filter(|_| self.clocks.entry_time(self.outbox.now).is_some())
+        self.replicas.values().filter_map(due).min()
     }
 
     /// Has the leaders on this node log the latest epoch, or start the next one if that is due.
@@ -150,8 +146,13 @@ impl ExecutionStage {
             replica.note_turnaround(self.outbox.now);
             self.exchange.goals.raise(replica.goals());
         }
-        if !self.propose_latest_epoch()? && self.epoch_due().is_some_and(|it| it <= self.outbox.now)
-        {
+        let now = self.outbox.now;
+        self.lacks_time = false;
+        if !self.propose_latest_epoch()? && self.epoch_due().is_some_and(|it| it <= now) {
+            if self.clocks.entry_time(now).is_none() {
+                self.lacks_time = true;
+                return Ok(());
+            }
             self.exchange.goals.logged = self.exchange.goals.logged.get().next().into();
             self.propose_latest_epoch()?;
         }
