@@ -1,0 +1,34 @@
+# 1280 Receipts keep their bodies, and are packed on another thread
+
+**Status:** Current.
+
+- Packing a receipt and reading it back cost a leader's execution thread 3.2 µs a payment, and delayed the commands of the entry that carried it.
+- Another thread now does both. Execution is left with 0.2 µs.
+- The bodies stay in the log, so one log and its checkpoint are still enough to restore a partition.
+
+## The options
+
+| Option | Leader's execution, for a payment | What came of it |
+|---|---|---|
+| No bodies, with checkpoints at one common epoch | 0 | Not built. [The five cases](182-pack-receipts-and-keep-their-bodies.md#why-the-bodies-stay) stand, and a rejoin copies one partition at a time |
+| Bodies without the requests, which follow from the other logs | About 0.4 (calculated from the bytes) | Not built. It needs no common epoch, but all six logs must reach back to the oldest checkpoint. A state transfer of one partition then strands the other five |
+| The disk stores a reference to the other logs' entries | 3.2 | Not built. It saves bytes and no time, and one damaged entry would damage five more |
+| Replication's thread encodes the entry | 0 | Not built. The commands would still wait for the packing, and so would every acknowledgement |
+| A job with a result, as the disk's are | 0.2 | Not built. A lost or late result needs its own handling, and each result wakes execution |
+| **A cell that any thread may fill** | **0.18, measured** | Chosen |
+
+The measurement is a profile of a lab on ten busy cores, at 15,000 payments a second. The new thread used 0.06 of a core there.
+
+## How it works
+
+A finished epoch holds its messages and an empty cell. A leader hands out a weak reference to it, and goes on. When it next makes an entry, it takes the
+receipts whose cells are full, and leaves the rest for a later entry. After a tick it stops waiting, and fills the cell itself. The bytes are the same either way,
+so the other thread decides only when a receipt is logged. The simulator drops a tenth of the packings.
+
+A small epoch is packed in place, since a wake-up costs more. Nothing waits on a lock: if both threads pack a receipt, the first result is kept.
+
+## The check keeps its effect
+
+The leader used to decode the receipt from the entry's bytes, and compare it with the seal. Now the packing thread takes a CRC of the bytes, and then decodes them and
+compares. The leader compares that CRC with the bytes in the entry. A flip before the CRC fails the seal, and a later one fails the CRC.
+`a_corrupt_receipt_is_not_logged_unless_it_still_replays_to_the_right_result` changes every byte, and passes unchanged.
