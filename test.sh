@@ -17,7 +17,7 @@ cd "$(dirname "$0")"
 
 # The parts start in this order, so the longest come first. `rust` stands for all of RUST_PARTS.
 RUST_PARTS=(processes scripts seeds crates core)
-PARTS=(java "${RUST_PARTS[@]}" promises audit python faultdisk ${RELEASE:+release} console guide alerts s3)
+PARTS=(java "${RUST_PARTS[@]}" promises audit python faultdisk ${RELEASE:+release} iso20022 console guide alerts s3)
 PARTS_AT_ONCE=${PARTS_AT_ONCE:-$(($(nproc) < 5 ? 1 : $(nproc) / 5))}
 TOOLS=$PWD/target/tools
 LOGS=$PWD/target/test-logs
@@ -131,6 +131,19 @@ prepare_guide() {
 
 test_guide() {
   python -m pytest testing/e2e/test_guide.py
+}
+
+needs_iso20022() {
+  needs_lab
+  need "OpenSSL (Debian: openssl)" openssl version
+}
+
+prepare_iso20022() {
+  prepare_lab
+}
+
+test_iso20022() {
+  python -m pytest testing/e2e/test_iso20022.py
 }
 
 needs_alerts() {

@@ -228,6 +228,7 @@ These ten decisions explain the system, and are best read in this order.
 - [740 After a loss, an unknown ID needs the user's word](decisions/740-after-a-loss-an-unknown-id-needs-the-users-word.md)
 - [1121 A row with two readings is refused](decisions/1121-a-row-with-two-readings-is-refused.md)
 - [1122 Checksums from the client to the parser](decisions/1122-checksums-from-the-client-to-the-parser.md)
+- [1340 ISO 20022 runs beside the ledger, with its messages at relays](decisions/1340-iso-20022-beside-the-ledger.md)
 
 ### Operating a cluster
 

@@ -12,6 +12,8 @@
 //! logs/NAME.log     a machine's output
 //! object-stores/    the two stores for old history, if the lab has them
 //! standby/          the lab's standby in a far region, if it has one, which is a lab too
+//! iso20022.json     the settings and addresses of its ISO 20022 gateways and relays, if it has any
+//! iso20022/         their directory of banks, and the relays' messages
 //! disk-faults/      that library, and its settings for each machine
 //! state.json        the ports, the delays, the faults and the processes
 //! ```
@@ -25,6 +27,7 @@ mod footprint;
 mod forwarder;
 mod gray;
 mod host;
+mod iso20022;
 mod machine;
 mod machine_changes;
 mod object_stores;
@@ -46,6 +49,7 @@ pub use floor::{FLOOR_INTERVAL, probe_floor};
 pub use footprint::Footprint;
 pub use gray::{LinkFault, Rhythm};
 pub use host::{HostSample, sample_host};
+pub use iso20022::{Iso20022, Services};
 pub use machine::{BadTarget, Link, Machine, Roster, Target};
 pub use ports::NETWORK_VARIABLE;
 pub use relay::run_relay;

@@ -74,6 +74,7 @@ impl Lab {
             progress(waiting_for);
             self.ensure_running(Target::All)
         })?;
+        self.start_any_iso20022()?;
         progress("the standby");
         self.await_standby()
     }

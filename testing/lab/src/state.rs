@@ -73,6 +73,9 @@ pub(crate) struct State {
     pub relay: Option<Process>,
     /// The last process started on each machine, running or not.
     pub processes: BTreeMap<Machine, Process>,
+    /// Likewise for each ISO 20022 gateway and relay, by its name.
+    #[serde(default)]
+    pub services: BTreeMap<String, Process>,
 }
 
 impl State {
@@ -88,6 +91,7 @@ impl State {
             resets: 0,
             relay: None,
             processes: [].into(),
+            services: [].into(),
         }
     }
 

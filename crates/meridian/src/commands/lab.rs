@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::AccountsFile;
-use lab::{Lab, Link, LinkFault, Machine, Rhythm, Target};
+use lab::{BadTarget, Lab, Link, LinkFault, Machine, Rhythm, Services, Target};
 use load::Population;
 use serde_json::json;
 use service::Status;
@@ -20,6 +20,7 @@ use crate::report::Report;
 const AFTER_HELP: &str = "\
 A TARGET is a process (a1, a2, ... b1, b2, ... witness), a site (a, b), or all. After `up --standby`,
 `standby` is one too, as in `kill standby` and `cut all:standby`. It is not part of `all`.
+After `up --iso20022`, so are relay-a, relays, gateway-7a, gateway-7 and gateways. A site includes its relay.
 
 Example:
   meridian lab up --dir lab --sample 1000
@@ -69,22 +70,22 @@ enum Action {
     Up(Up),
     /// Shut processes down gracefully (SIGTERM)
     #[command(after_help = AFTER_HELP)]
-    Stop(TargetArgs),
+    Stop(ProcessArgs),
     /// Kill processes immediately (SIGKILL)
     #[command(after_help = AFTER_HELP)]
-    Kill(TargetArgs),
+    Kill(ProcessArgs),
     /// Start processes, without waiting for them to catch up
     #[command(after_help = AFTER_HELP)]
-    Start(TargetArgs),
+    Start(ProcessArgs),
     /// Freeze processes (SIGSTOP)
     #[command(after_help = AFTER_HELP)]
-    Pause(TargetArgs),
+    Pause(ProcessArgs),
     /// Resume frozen processes (SIGCONT)
     #[command(after_help = AFTER_HELP)]
-    Resume(TargetArgs),
+    Resume(ProcessArgs),
     /// Empty data directories, first killing their processes if they run
     #[command(after_help = AFTER_HELP)]
-    Wipe(TargetArgs),
+    Wipe(ProcessArgs),
     /// Kill a machine, and start its replacement at a new address with an empty disk
     #[command(after_help = AFTER_HELP)]
     Replace(OneMachine),
@@ -234,6 +235,24 @@ struct TargetArgs {
 }
 
 #[derive(clap::Args)]
+struct ProcessArgs {
+    #[arg(value_parser = processes)]
+    target: Processes,
+    #[command(flatten)]
+    directory: LabDirectory,
+}
+
+#[derive(Clone)]
+enum Processes {
+    Machines(Target),
+    Services(Services),
+}
+
+fn processes(name: &str) -> Result<Processes, BadTarget> {
+    name.parse().map(Processes::Services).or_else(|_| name.parse().map(Processes::Machines))
+}
+
+#[derive(clap::Args)]
 #[group(required = true, multiple = true)]
 struct LinkFaultArgs {
     /// Add this delay, each way
@@ -291,6 +310,12 @@ struct Up {
     /// Open sample accounts, numbered from 1 to N
     #[arg(long, value_name = "N")]
     sample: Option<u32>,
+    // It is off because its processes and its reject account are of no use to a lab without a hub. There is
+    // no gain to measure. See journal/decisions/1340-iso-20022-beside-the-ledger.md.
+    /// Add two ISO 20022 relays, and two gateways for each of the first four members. DIR/iso20022.json
+    /// has their addresses
+    #[arg(long)]
+    iso20022: bool,
     #[command(flatten)]
     shape: Shape,
 }
@@ -298,12 +323,12 @@ struct Up {
 pub fn run(Args { action }: Args) -> Result<Report> {
     match action {
         Action::Up(args) => up(args),
-        Action::Stop(args) => args.apply(Lab::stop, "stopped"),
-        Action::Kill(args) => args.apply(Lab::kill, "killed"),
-        Action::Start(args) => args.apply(Lab::start, "started"),
-        Action::Pause(args) => args.apply(Lab::pause, "paused"),
-        Action::Resume(args) => args.apply(Lab::resume, "resumed"),
-        Action::Wipe(args) => args.apply(Lab::wipe, "wiped"),
+        Action::Stop(args) => args.apply(Lab::stop, Lab::kill_services, "stopped"),
+        Action::Kill(args) => args.apply(Lab::kill, Lab::kill_services, "killed"),
+        Action::Start(args) => args.apply(Lab::start, Lab::start_services, "started"),
+        Action::Pause(args) => args.apply(Lab::pause, Lab::pause_services, "paused"),
+        Action::Resume(args) => args.apply(Lab::resume, Lab::resume_services, "resumed"),
+        Action::Wipe(args) => args.apply(Lab::wipe, Lab::wipe_services, "wiped"),
         Action::Replace(OneMachine { machine, directory }) => directory.apply(
             &[Target::One(machine)],
             |lab| lab.replace(machine),
@@ -374,6 +399,30 @@ impl TargetArgs {
     }
 }
 
+impl ProcessArgs {
+    fn apply(
+        self,
+        to_machines: fn(&Lab, Target) -> Result<()>,
+        to_services: fn(&Lab, &Services) -> Result<()>,
+        done: &str,
+    ) -> Result<Report> {
+        let Self { target, directory } = self;
+        match target {
+            Processes::Services(it) => {
+                directory.apply(&[], |lab| to_services(lab, &it), format!("{done} {it}"))
+            }
+            Processes::Machines(target) => {
+                let with_relays = |lab: &Lab, target| {
+                    to_machines(lab, target)?;
+                    let relays = Services::within(target).filter(|_| lab.has_iso20022());
+                    relays.map_or(Ok(()), |relays| to_services(lab, &relays))
+                };
+                TargetArgs { target, directory }.apply(with_relays, done)
+            }
+        }
+    }
+}
+
 impl LabDirectory {
     fn apply(
         &self,
@@ -400,14 +449,19 @@ fn restore(from: &Path, which: &BackupChoice, directory: LabDirectory) -> Result
         cluster_file.as_deref(),
         |checked, progress| {
             warn_of_unanswered_stores(&lab.restore_backup(checked, progress)?.unanswered_stores);
-            let report =
-                up(Up { directory, accounts: None, sample: None, shape: Shape::default() })?;
+            let report = up(Up {
+                directory,
+                accounts: None,
+                sample: None,
+                iso20022: false,
+                shape: Shape::default(),
+            })?;
             Ok(report.followed_by(&super::confirm_blocks::after_loss(lab.cluster()?.id)))
         },
     )
 }
 
-fn up(Up { directory, accounts, sample, shape }: Up) -> Result<Report> {
+fn up(Up { directory, accounts, sample, iso20022, shape }: Up) -> Result<Report> {
     let progress = Progress::start();
     let check = |path: PathBuf| {
         AccountsFile::check(&path, |rows| progress.show(&format!("checked {rows} rows")))
@@ -424,6 +478,9 @@ fn up(Up { directory, accounts, sample, shape }: Up) -> Result<Report> {
     } else if let Some(len) = sample {
         drill::open_accounts(&cluster, Population::sample().take(len as usize), len.into(), &show)?;
     }
+    if iso20022 {
+        watchdog.lab().create_iso20022()?;
+    }
     watchdog.lab().up(|what| progress.show(&format!("waiting for {what}")))?;
     let lab = watchdog.lab().clone();
     watchdog.dismiss()?;
@@ -433,6 +490,10 @@ fn up(Up { directory, accounts, sample, shape }: Up) -> Result<Report> {
     text.extend(
         cluster.nodes.iter().map(|node| format!("  {:<8} https://{}\n", node.name, node.api)),
     );
+    for (name, address) in lab.iso20022().iter().flat_map(lab::Iso20022::addresses) {
+        let scheme = if name.starts_with("relay") { "https" } else { "http" };
+        text += &format!("  {name:<12} {scheme}://{address}\n");
+    }
     if let Ok(standby) = lab.standby() {
         text += &format!(
             "Standby:  meridian standby status --cluster {}\n",

@@ -22,6 +22,7 @@ mod feed;
 mod follow_up;
 mod init;
 mod install;
+mod iso20022;
 mod lab;
 mod limits;
 mod lookup;
@@ -62,6 +63,7 @@ pub enum Command {
     Batch(batch::Args),
     Balance(balance::Args),
     Connect(connect::Args),
+    Iso20022(iso20022::Args),
     Lookup(lookup::Args),
     Feed(feed::Args),
     Statement(statement::Args),
@@ -117,6 +119,7 @@ impl Command {
             Self::Declines(args) => member_day::declines(args),
             Self::Batch(args) => batch::run(args),
             Self::Connect(args) => connect::run(args),
+            Self::Iso20022(args) => iso20022::run(args),
             Self::Balance(args) => balance::run(args),
             Self::Lookup(args) => lookup::run(args),
             Self::Feed(args) => feed::run(args),

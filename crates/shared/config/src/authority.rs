@@ -1,7 +1,7 @@
 //! The cluster's certificate authority.
 //!
-//! Invariant: only a node's certificate is valid for server authentication. A member therefore
-//! cannot impersonate a node, even if it controls the network.
+//! Invariant: only a node's or a relay's certificate is valid for server authentication. A member
+//! therefore cannot impersonate a node, even if it controls the network.
 
 use std::fs;
 use std::path::Path;
@@ -82,6 +82,22 @@ impl Authority {
         let key = new_key()?;
         let (serial, cert) = self.sign(identity, hosts, days, &key)?;
         Ok((serial, Issued { cert, key: key.serialize_pem() }))
+    }
+
+    /// A relay only serves, so its certificate has no [`Identity`], and nodes know nothing of it.
+    pub fn issue_to_relay(
+        &self,
+        host: &str,
+        names: Vec<String>,
+        days: Option<u16>,
+    ) -> Result<Issued, Error> {
+        let (key, lifetime) = (new_key()?, Duration::days(days.unwrap_or(NODE_DAYS).into()));
+        let mut params = base_params(format!("relay {host}"), names, lifetime)?;
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        Ok(Issued { cert: params.signed_by(&key, &self.issuer)?.pem(), key: key.serialize_pem() })
     }
 
     /// Signs a certificate signing request. Only the public key is taken from the request, and any

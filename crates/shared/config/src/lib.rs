@@ -38,6 +38,7 @@ mod peer_clock;
 mod policy;
 mod policy_file;
 mod presence;
+mod relay;
 #[cfg(feature = "authority")]
 mod request;
 #[cfg(feature = "authority")]
@@ -78,6 +79,7 @@ pub use policy::{
 };
 pub use policy_file::PolicyFile;
 pub use presence::{Presence, presence_of};
+pub use relay::relay_server_name;
 pub use revocation_check::{INTENT_LASTS, could_serve_after_evicting, could_serve_without};
 pub use serial::Serial;
 pub use sightings::{Sighting, Sightings};

@@ -13,15 +13,16 @@ use std::time::SystemTime;
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::SingleCertAndKey;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore,
     ServerConfig, SignatureScheme,
 };
 use service::Caller;
 
-use crate::cert_reload::{OwnCertificate, provider};
+use crate::cert_reload::{self, OwnCertificate, provider};
 use crate::error::OfFile;
 use crate::{Certificate, Cluster, Credentials, Error, Identity, Node, PeerClock, certificate};
 
@@ -60,16 +61,13 @@ impl Cluster {
         let (holder, ca_verifier) = (Identity::Node(node.name.clone()), self.ca_verifier()?);
         let own = OwnCertificate::load(node.credentials(), ca_verifier.clone())?;
         own.check_is_of(&holder)?;
-        let mut config = ServerConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()
-            .expect("the provider has TLS 1.3")
-            .with_client_cert_verifier(Arc::new(PortVerifier { port, ca_verifier }))
-            .with_cert_resolver(Arc::new(own));
-        config.alpn_protocols = port.protocols();
-        // Session resumption is disabled, because a resumed session would keep using the original
-        // certificates even if they had since been rotated or had expired.
-        config.send_tls13_tickets = 0;
-        Ok(Arc::new(config))
+        Ok(port.serve(Arc::new(own), ca_verifier))
+    }
+
+    /// Returns the settings of the ISO 20022 relay at this host, which admits the API's callers.
+    pub fn relay_server_tls(&self, host: &str) -> Result<Arc<ServerConfig>, Error> {
+        let own = SingleCertAndKey::from(cert_reload::read(&self.files_of_relay(host)?)?);
+        Ok(Port::Api.serve(Arc::new(own), self.ca_verifier()?))
     }
 
     fn client_tls(&self, files: Credentials, port: Port) -> Result<Arc<ClientConfig>, Error> {
@@ -117,6 +115,23 @@ enum Port {
 }
 
 impl Port {
+    fn serve(
+        self,
+        own: Arc<dyn ResolvesServerCert>,
+        ca_verifier: Arc<dyn ClientCertVerifier>,
+    ) -> Arc<ServerConfig> {
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .expect("the provider has TLS 1.3")
+            .with_client_cert_verifier(Arc::new(PortVerifier { port: self, ca_verifier }))
+            .with_cert_resolver(own);
+        config.alpn_protocols = self.protocols();
+        // Session resumption is disabled, because a resumed session would keep using the original
+        // certificates even if they had since been rotated or had expired.
+        config.send_tls13_tickets = 0;
+        Arc::new(config)
+    }
+
     fn admits(self, identity: &Identity) -> bool {
         match self {
             Self::Api => identity.caller().is_some(),

@@ -29,6 +29,21 @@ pub enum Class {
     RateLimited,
 }
 
+impl Class {
+    pub fn http_status(self) -> u16 {
+        match self {
+            Self::Invalid => 400,
+            Self::Revoked => 401,
+            Self::Forbidden => 403,
+            Self::NotFound => 404,
+            Self::WrongMethod => 405,
+            Self::Conflict => 409,
+            Self::RateLimited => 429,
+            Self::Retry => 503,
+        }
+    }
+}
+
 impl Problem {
     pub fn new(class: Class, reason: &'static str, message: impl Into<String>) -> Self {
         Self { class, reason, message: message.into() }

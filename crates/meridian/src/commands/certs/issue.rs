@@ -21,6 +21,10 @@ use crate::runtime::block_on;
 pub struct Issuing {
     #[command(flatten)]
     holders: Holders,
+    /// The host of an ISO 20022 relay. Its certificate is only a server's, and cannot be revoked
+    #[arg(long = "relay", value_name = "HOST", group = "whom")]
+    #[arg(conflicts_with_all = ["members", "operators", "nodes", "request"])]
+    relays: Vec<String>,
     /// What the operators may do. Every role includes viewer, and the option may be repeated
     /// [default: all, or in a rotation those that the operator has]
     #[arg(long = "role", value_name = "ROLE", requires = "operators", value_parser = role())]
@@ -29,7 +33,7 @@ pub struct Issuing {
     /// its private key
     #[arg(long, value_name = "FILE.csr", conflicts_with = "nodes")]
     request: Option<PathBuf>,
-    /// How many days the certificates are valid for [default: 365 for a node, at most 355 for site B's
+    /// How many days the certificates are valid for [default: 365 for a node or a relay, at most 355 for site B's
     /// last, and otherwise 1825]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     days: Option<u16>,
@@ -43,10 +47,13 @@ fn role() -> impl TypedValueParser<Value = Role> {
 }
 
 pub fn issue(
-    Issuing { holders, roles, request, days, cluster }: Issuing,
+    Issuing { holders, relays, roles, request, days, cluster }: Issuing,
     is_rotation: bool,
 ) -> Result<Report> {
     let (mut cluster, holders) = (cluster.load()?, holders.identities());
+    if !relays.is_empty() {
+        return issue_to_relays(&cluster, &relays, days, is_rotation);
+    }
     let survey = match block_on(CertificateSurvey::quick(&cluster))? {
         Err(stale @ config::Error::LedgerChanged(_)) => return Err(stale.into()),
         // The authority's key may be on a host that has no operator's key, or no network.
@@ -130,6 +137,31 @@ pub fn issue(
     }
     if is_rotation {
         text += &last_step_of_rotation(&cluster, &holders)?;
+    }
+    Ok(Report::new(&json, text))
+}
+
+fn issue_to_relays(
+    cluster: &Cluster,
+    hosts: &[String],
+    days: Option<u16>,
+    is_rotation: bool,
+) -> Result<Report> {
+    let mut json = json!({ "ca": cluster.ca, "relays": {} });
+    let mut text =
+        "Put each relay's two files in relays/ beside its cluster file, and restart it:\n"
+            .to_owned();
+    for host in hosts {
+        let files = cluster.files_of_relay(host)?;
+        if is_rotation || !files.cert.exists() {
+            cluster.issue_to_relay(host, days)?;
+        } else {
+            remark(format!(
+                "note: relay {host} keeps its certificate; `meridian certs rotate` replaces it"
+            ));
+        }
+        text += &format!("  relay {host}: {}  {}\n", files.cert.display(), files.key.display());
+        json["relays"][host] = json!(files);
     }
     Ok(Report::new(&json, text))
 }

@@ -24,6 +24,7 @@ Example:
   meridian certs issue --member 7 --member 8 --operator alice
   meridian certs issue --operator nightly --role backup
   meridian certs issue --member 9 --request 9.csr
+  meridian certs issue --relay relay-a.example
   meridian certs rotate --member 7
   meridian certs revoke --member 7 --superseded --keep 1000000079A2F4C6B070005E2F7A91C3
   meridian certs list";

@@ -231,16 +231,7 @@ impl OpeningResults {
 }
 
 fn status_of(class: Class) -> StatusCode {
-    match class {
-        Class::Invalid => StatusCode::BAD_REQUEST,
-        Class::Revoked => StatusCode::UNAUTHORIZED,
-        Class::Forbidden => StatusCode::FORBIDDEN,
-        Class::NotFound => StatusCode::NOT_FOUND,
-        Class::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
-        Class::Conflict => StatusCode::CONFLICT,
-        Class::Retry => StatusCode::SERVICE_UNAVAILABLE,
-        Class::RateLimited => StatusCode::TOO_MANY_REQUESTS,
-    }
+    StatusCode::from_u16(class.http_status()).expect("it is a status")
 }
 
 #[derive(JsonSchema, Serialize)]

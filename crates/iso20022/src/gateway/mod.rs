@@ -1,0 +1,170 @@
+//! The gateway, which a bank runs with its own certificate. Its hub sends it messages, and reads an inbox.
+
+mod delivery;
+mod feed;
+mod follow_up;
+mod hub_tls;
+mod inbox;
+mod pay;
+mod recalls;
+mod relays;
+mod routes;
+mod statements;
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use client::{BalanceAnswer, Client, ReadError};
+use config::{Cluster, Predecessor, Site};
+use futures_util::future::join_all;
+use model::{AccountId, Amount, HoldSeconds, MemberId, TransferId};
+use quick_cache::sync::Cache;
+use service::{Caller, PaymentHistory};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use uuid::Uuid;
+use wire::{Class, Problem};
+
+use self::delivery::Recent;
+use self::feed::Feed;
+pub use self::hub_tls::HubTls;
+use self::relays::Relays;
+use crate::Currency;
+use crate::directory::Directory;
+use crate::http::{self, Failure, retry};
+use crate::read::Money;
+use crate::relay::Link;
+use crate::write::Report;
+
+/// With messages of the greatest length, these take 256 MiB.
+const REQUESTS_AT_ONCE_MAX: usize = 4_096;
+/// A time-out's worth of payments, at 5,000 a second.
+const RECENT_PAYMENTS_MAX: usize = 100_000;
+
+pub struct GatewayOptions {
+    /// Its ledger ID is the one that the bank has accepted.
+    pub cluster: Cluster,
+    pub member: MemberId,
+    /// The site whose nodes are tried first.
+    pub site: Option<Site>,
+    pub directory: PathBuf,
+    pub currency: Currency,
+    /// The relays' addresses. Messages are fetched from the first that has them.
+    pub relays: Vec<String>,
+    /// A closed account. A payment to an unknown payee goes there, so that the ledger stores its decline.
+    pub reject_account: AccountId,
+    pub timeout: HoldSeconds,
+    pub listen: SocketAddr,
+    pub hub_tls: Option<HubTls>,
+}
+
+struct Gateway {
+    member: MemberId,
+    client: Client,
+    ledger: Uuid,
+    predecessor: Option<Predecessor>,
+    feed: Feed,
+    relays: Relays,
+    directory: Directory,
+    currency: Currency,
+    reject_account: AccountId,
+    timeout: HoldSeconds,
+    has_tls: bool,
+    recent: Cache<TransferId, Recent>,
+    places: Semaphore,
+}
+
+/// Serves until the process ends. It may be killed at any moment.
+pub fn run_gateway(options: GatewayOptions) -> anyhow::Result<Infallible> {
+    let GatewayOptions { cluster, member, reject_account, listen, .. } = options;
+    ensure!(
+        options.hub_tls.is_some() || listen.ip().is_loopback(),
+        "whoever reaches {listen} could pay in your name; give --hub-ca, --cert and --key, or listen on loopback"
+    );
+    let tls = options.hub_tls.map(|files| files.load(&cluster.ca)).transpose()?;
+    let (directory, file) = (Directory::load(&options.directory)?, options.directory.display());
+    ensure!(directory.has_member(member), "{file} has no row for member {member}");
+    ensure!(
+        directory.owner(reject_account).is_none(),
+        "{file} lists the reject account {reject_account}"
+    );
+    crate::runtime().build()?.block_on(async {
+        let settings = client::Options { site: options.site, ..Default::default() };
+        let client = Client::first_contact(&cluster, Caller::Member(member), settings)?;
+        let as_member = cluster.api_client_tls(Caller::Member(member))?;
+        let links = options.relays.iter().map(|address| Link::open(address, as_member.clone()));
+        let relays = Relays(links.collect::<Result<_, _>>()?);
+        // An inbox that was read before this would void payments for want of a relay.
+        join_all(relays.0.iter().map(Link::first_attempt)).await;
+        let gateway = Arc::new(Gateway {
+            member,
+            feed: Feed::new(client.clone(), member),
+            client,
+            ledger: cluster.id,
+            predecessor: cluster.predecessor,
+            relays,
+            directory,
+            currency: options.currency,
+            reject_account,
+            timeout: options.timeout,
+            has_tls: tls.is_some(),
+            recent: Cache::new(RECENT_PAYMENTS_MAX),
+            places: Semaphore::new(REQUESTS_AT_ONCE_MAX),
+        });
+        let routes = routes::routes(gateway.clone());
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(feed::KEPT_FOR).await;
+                gateway.feed.close_idle();
+            }
+        });
+        let listener = http::listen(listen).await?;
+        tracing::info!(
+            event = "listening",
+            "member {member}'s gateway listens at {}",
+            listener.local_addr()?
+        );
+        http::serve(listener, tls, routes).await
+    })
+}
+
+impl Gateway {
+    fn place(&self) -> Result<SemaphorePermit<'_>, Problem> {
+        let message =
+            "this gateway has too many requests in progress; send the same bytes again shortly";
+        self.places.try_acquire().map_err(|_| retry("overloaded", message))
+    }
+
+    fn amount(&self, money: &Money, total: Option<&Money>) -> Result<Amount, Problem> {
+        let amount = self.currency.amount(money)?;
+        if total.map_or(Ok(amount), |total| self.currency.amount(total))? != amount {
+            return Err(Problem::invalid(
+                "invalid_amount",
+                "the group header's total is not the transaction's amount",
+            ));
+        }
+        Ok(amount)
+    }
+
+    /// A payment between other members counts as unknown.
+    async fn look_up(&self, id: TransferId) -> Result<Option<PaymentHistory>, Failure> {
+        match self.client.look_up_payment(id).await {
+            Err(ReadError::Refused(problem)) if problem.class == Class::Forbidden => Ok(None),
+            found => Ok(found?),
+        }
+    }
+
+    /// It asks the ledger, because the directory may have changed since a payment.
+    async fn owns(&self, account: AccountId) -> Result<bool, Failure> {
+        Ok(matches!(self.client.balance(account).await?, BalanceAnswer::Account(_)))
+    }
+
+    fn present_state(&self, history: &PaymentHistory) -> Report {
+        self.with_payee(
+            Report::of_present_state(history),
+            history.terms.payment.legs.first().credit,
+        )
+    }
+}

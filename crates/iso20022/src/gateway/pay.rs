@@ -1,0 +1,120 @@
+//! Turns a pacs.008 into a hold.
+//!
+//! Invariant: the message is at a relay before its hold is asked for, and `RJCT` reports only a decline that
+//! the ledger has stored. Any other refusal is an HTTP error, because another attempt may still settle.
+
+use bytes::Bytes;
+use client::{PaymentAnswer, Terms};
+use model::{
+    AccountId, Deadline, ReasonCode, Reference, StepOutcome, Timestamp, Transfer, TransferId,
+};
+use wire::{Class, Problem};
+
+use super::Gateway;
+use super::delivery::Recent;
+use crate::http::Failure;
+use crate::ids;
+use crate::read::Payment;
+use crate::write::{Report, Status};
+
+impl Gateway {
+    pub(super) async fn pay(&self, payment: &Payment, bytes: &Bytes) -> Result<Report, Failure> {
+        let id = payment.name.id(self.member);
+        let reference =
+            ids::reference(payment.labels.end_to_end.as_deref().unwrap_or_default(), bytes);
+        let refusal = match self.hold(payment, id, reference, bytes).await? {
+            Ok(Some(report)) => return Ok(report),
+            // An earlier attempt was decided, and its hold may have ended since.
+            Ok(None) => Problem::unknown_transfer(),
+            Err(refusal) => refusal,
+        };
+        // The same bytes may have been paid with another directory or time-out, or while a relay served.
+        match self.look_up(id).await? {
+            Some(history)
+                if history.terms.payment.reference == reference
+                    && self.owns(history.terms.payment.debit).await? =>
+            {
+                Ok(self.present_state(&history))
+            }
+            _ => Err(refusal.into()),
+        }
+    }
+
+    /// Returns the outcome, unless the ID was decided before.
+    async fn hold(
+        &self,
+        payment: &Payment,
+        id: TransferId,
+        reference: Reference,
+        bytes: &Bytes,
+    ) -> Result<Result<Option<Report>, Problem>, Failure> {
+        let amount = self.amount(&payment.money, payment.total.as_ref())?;
+        let Some(payer) =
+            self.directory.party(&payment.payer).filter(|it| it.member == self.member)
+        else {
+            let message = format!(
+                "by the directory, InstgAgt or else DbtrAgt must give an account of member {}",
+                self.member
+            );
+            return Ok(Err(Problem::new(Class::Forbidden, "forbidden", message)));
+        };
+        let payee = self.directory.party(&payment.payee);
+        let credit = payee.map_or(self.reject_account, |payee| payee.account);
+        let terms = Terms {
+            reference,
+            deadline: payment.accepted_at.map(|it| self.deadline_after(it)).unwrap_or_default(),
+            hold: Some(self.timeout),
+            linked: Vec::new(),
+        };
+        let step = match Transfer::new(id, payer.account, credit, amount) {
+            Ok(transfer) => terms.first_step(transfer).map_err(Problem::from)?,
+            Err(invalid) => return Ok(Err(invalid.into())),
+        };
+        if let Some(payee) = payee {
+            match self.relays.store(&ids::key_of(bytes), payee.member, bytes).await {
+                // A relay has these bytes for another payee, so the directory has changed. If the ID is still
+                // unused, the new payee finds no message and voids the hold.
+                Err(problem) if problem.class == Class::Conflict => {}
+                Err(problem) => return Ok(Err(problem)),
+                Ok(()) => {}
+            }
+        }
+        Ok(match self.client.pay(step).await? {
+            PaymentAnswer::Decided { result, replayed: true }
+                if result.outcome == StepOutcome::Held =>
+            {
+                Ok(None)
+            }
+            PaymentAnswer::Decided { result, .. } => {
+                if result.outcome == StepOutcome::Held {
+                    self.remember(id, payment, credit);
+                }
+                Ok(Some(
+                    self.with_payee(Report::of_step(id, result, ReasonCode::default()), credit),
+                ))
+            }
+            refused => Err(wire::refusal(refused.into())),
+        })
+    }
+
+    fn deadline_after(&self, accepted_at: Timestamp) -> Deadline {
+        let time = Timestamp(accepted_at.0 + 1_000 * u64::from(self.timeout.get()));
+        Deadline::at(time).unwrap_or(Deadline::LATEST)
+    }
+
+    fn remember(&self, id: TransferId, payment: &Payment, credit: AccountId) {
+        if credit == self.reject_account {
+            tracing::error!("the reject account {credit} took a hold; the operator must close it");
+        }
+        self.recent.insert(id, Recent { labels: payment.labels.clone(), is_checked: false });
+    }
+
+    pub(super) fn with_payee(&self, report: Report, credit: AccountId) -> Report {
+        match report.status {
+            Status::Declined(_) if credit == self.reject_account => {
+                Report { status: Status::UnknownPayee, ..report }
+            }
+            _ => report,
+        }
+    }
+}

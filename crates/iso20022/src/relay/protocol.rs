@@ -1,0 +1,42 @@
+//! What a relay and its callers must agree on.
+
+use model::MemberId;
+use serde::{Deserialize, Serialize};
+
+/// A message whose key begins with this is listed for its recipient, whom no feed tells of it.
+pub const RECALL_PREFIX: &str = "recall.";
+
+/// All that a relay knows about a message.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Envelope {
+    pub sender: MemberId,
+    pub key: String,
+    pub to: MemberId,
+    /// In Unix seconds.
+    pub stored_at: i64,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Listing {
+    pub messages: Vec<Envelope>,
+    pub next: Position,
+}
+
+/// A place in one relay's order of messages, where 0 is the beginning. JSON has it as text.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Position(pub i64);
+
+impl From<Position> for String {
+    fn from(position: Position) -> Self {
+        position.0.to_string()
+    }
+}
+
+impl TryFrom<String> for Position {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse().map(Self)
+    }
+}
