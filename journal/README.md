@@ -137,6 +137,9 @@ These ten decisions explain the system, and are best read in this order.
 - [362 `verify` samples the IDs that do not fit in memory](decisions/362-verify-samples-the-ids-that-do-not-fit.md)
 - [1040 The witness keeps a lone site's entries in its ordinary log, sealed](decisions/1040-the-witness-keeps-entries-in-its-log.md)
 - [1120 Only a store's own word makes an object missing or rotten](decisions/1120-only-a-stores-own-word-counts.md)
+- [1320 A checkpoint is due by the time that a restart would replay](decisions/1320-a-checkpoint-is-due-by-replay-time.md)
+- [1321 A replica that is far behind copies, although the log reaches it](decisions/1321-a-site-that-is-far-behind-copies.md)
+- [1322 Learners write every 20 ms unless a neighbour stalls, and a log keeps its segments](decisions/1322-lazier-learners-and-kept-segments.md)
 
 ### Threads and latency
 
@@ -400,6 +403,7 @@ These ten decisions explain the system, and are best read in this order.
 These patches are not part of the product.
 
 - [Holding back only the execution of a lone site's entries](experiments/hold-only-execution/README.md)
+- [Probes of the bytes written, a rejoin and a restart](experiments/bytes-and-restarts/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
 - [What execution costs](experiments/execution-cost/README.md)
 - [Ways to tell a damaged write from a torn one](experiments/one-sync/README.md)

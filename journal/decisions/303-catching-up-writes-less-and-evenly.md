@@ -1,6 +1,6 @@
 # 303 Catching up writes less, and at an even pace
 
-**Status:** Current. It follows [248](248-what-a-returning-node-costs.md), where `rejoin` took 75 s, with a worst second of 185 ms and a lab of 70 GB.
+**Status:** Superseded by [1320](1320-a-checkpoint-is-due-by-replay-time.md) and [1321](1321-a-site-that-is-far-behind-copies.md), apart from its cap on replays. It follows [248](248-what-a-returning-node-costs.md), where `rejoin` took 75 s, with a worst second of 185 ms and a lab of 70 GB.
 
 ## What stalls the fsyncs
 

@@ -1,6 +1,6 @@
 # 77 Skip needless full checkpoints, and grow log files a page at a time
 
-**Status:** Current. It corrects [41](41-incremental-checkpoints.md).
+**Status:** Its limits are superseded by [1320](1320-a-checkpoint-is-due-by-replay-time.md). It corrects [41](41-incremental-checkpoints.md).
 
 - The benchmark reported 14,123 bytes written for each transfer, largely because Linux charges for a whole cached folio at each small write.
 - Growing log files a page at a time made the count true, and not counting new accounts as changes saved a full checkpoint after each import.

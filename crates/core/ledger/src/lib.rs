@@ -81,7 +81,7 @@ pub use request::preparation::{Foregone, Preparation};
 pub use request::{
     Basis, CallRef, DecisionNotice, RecentOutcome, RecentStep, Request, StepRequest,
 };
-pub use stored::checkpoint::CheckpointImage;
+pub use stored::checkpoint::{CheckpointImage, ImageExtent, ImageLayers};
 pub use stored::cut::{BackupCut, StandbyCut};
 pub use verify::proof::Proof;
 pub use watermark::{Uploaded, Watermark};

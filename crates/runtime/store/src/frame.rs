@@ -3,7 +3,7 @@
 //!
 //! After the tag come frames of `length (4 bytes), CRC-32 (4 bytes), payload`, and an empty frame
 //! ends the stream. Each checksum continues from the one before, so a lost or misplaced frame is
-//! detected too.
+//! detected too. The tag says whether each payload is compressed.
 //!
 //! Invariant: a reader never returns a byte that it has not checked.
 
@@ -12,14 +12,21 @@ use std::io::{self, Read, Write};
 use ledger::{UnknownFormat, decode_exact};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::error::damage;
 use crate::files::STEP_LEN;
 
 /// The last byte is the version.
 const TAG: [u8; 4] = *b"MRD\x01";
+const COMPRESSED_TAG: [u8; 4] = *b"MRD\x02";
+/// The checksums of such a stream begin with this, so that damage cannot turn one tag into the other.
+const COMPRESSED_SEED: u32 = 2;
 const HEADER_LEN: usize = 8;
 const PAYLOAD_LEN_MAX: usize = STEP_LEN;
+/// Random bytes grow a little.
+const COMPRESSED_LEN_MAX: usize = PAYLOAD_LEN_MAX + PAYLOAD_LEN_MAX / 128;
+const COMPRESSION_LEVEL: i32 = 1;
 
 fn checksum(previous: u32, payload: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(previous);
@@ -33,12 +40,19 @@ pub struct FrameWriter<W> {
     /// Room for the header, and then the payload so far.
     frame: Vec<u8>,
     checksum: u32,
+    compressor: Option<Compressor<'static>>,
 }
 
 impl<W: Write> FrameWriter<W> {
     pub fn new(mut sink: W) -> io::Result<Self> {
         sink.write_all(&TAG)?;
-        Ok(Self { sink, frame: vec![0; HEADER_LEN], checksum: 0 })
+        Ok(Self { sink, frame: vec![0; HEADER_LEN], checksum: 0, compressor: None })
+    }
+
+    pub fn compressing(mut sink: W) -> io::Result<Self> {
+        sink.write_all(&COMPRESSED_TAG)?;
+        let compressor = Some(Compressor::new(COMPRESSION_LEVEL)?);
+        Ok(Self { sink, frame: vec![0; HEADER_LEN], checksum: COMPRESSED_SEED, compressor })
     }
 
     pub fn finish(mut self) -> io::Result<W> {
@@ -49,6 +63,12 @@ impl<W: Write> FrameWriter<W> {
     }
 
     fn write_frame(&mut self) -> io::Result<()> {
+        if let Some(compressor) = self.compressor.as_mut().filter(|_| self.frame.len() > HEADER_LEN)
+        {
+            let compressed = compressor.compress(&self.frame[HEADER_LEN..])?;
+            self.frame.truncate(HEADER_LEN);
+            self.frame.extend(compressed);
+        }
         let (header, payload) = self.frame.split_at_mut(HEADER_LEN);
         self.checksum = checksum(self.checksum, payload);
         header.copy_from_slice(
@@ -83,21 +103,23 @@ pub struct FrameReader<R> {
     checksum: u32,
     ended: bool,
     checked_len: u64,
+    decompressor: Option<Decompressor<'static>>,
 }
 
 impl<R: Read> FrameReader<R> {
     pub fn new(mut source: R) -> io::Result<Self> {
         let mut tag = [0; TAG.len()];
         source.read_exact(&mut tag)?;
-        if tag != TAG {
+        if ![TAG, COMPRESSED_TAG].contains(&tag) {
             return Err(damage("the stream is damaged, or of an unknown version"));
         }
         Ok(Self {
             source,
             payload: Default::default(),
-            checksum: 0,
+            checksum: if tag == TAG { 0 } else { COMPRESSED_SEED },
             ended: false,
             checked_len: TAG.len() as u64,
+            decompressor: (tag == COMPRESSED_TAG).then(Decompressor::new).transpose()?,
         })
     }
 
@@ -127,12 +149,18 @@ impl<R: Read> FrameReader<R> {
         self.source.read_exact(header.as_flattened_mut())?;
         let [len, expected] = header.map(u32::from_le_bytes);
         let mut payload = std::mem::take(&mut self.payload).into_inner();
-        payload.resize((len as usize).min(PAYLOAD_LEN_MAX), 0);
+        payload.resize((len as usize).min(COMPRESSED_LEN_MAX), 0);
         self.source.read_exact(&mut payload)?;
         if payload.len() != len as usize || checksum(self.checksum, &payload) != expected {
             return Err(damage("a checksum does not match"));
         }
         self.checked_len += (HEADER_LEN + payload.len()) as u64;
+        if let Some(decompressor) = self.decompressor.as_mut().filter(|_| len > 0) {
+            let whole =
+                decompressor.decompress(&payload, PAYLOAD_LEN_MAX).ok().filter(|it| !it.is_empty());
+            payload =
+                whole.ok_or_else(|| UnknownFormat("a frame cannot be decompressed".into()))?;
+        }
         (self.payload, self.checksum, self.ended) = (io::Cursor::new(payload), expected, len == 0);
         Ok(())
     }
@@ -174,8 +202,25 @@ mod tests {
 
     #[test]
     fn every_flipped_byte_and_every_cut_is_found() {
-        let mut stream = Vec::new();
-        write_bytes(&mut stream, b"one balance").unwrap();
+        let (mut plain, mut writer) = (Vec::new(), FrameWriter::compressing(Vec::new()).unwrap());
+        write_bytes(&mut plain, b"one balance").and(writer.write_all(b"one balance")).unwrap();
+        [plain, writer.finish().unwrap()].into_iter().for_each(expect_damage_to_be_found);
+    }
+
+    #[test]
+    fn random_bytes_survive_compression() {
+        let random = |n: u64| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()).to_le_bytes();
+        let (bytes, mut read) = (Vec::from_iter((0..100_000).flat_map(random)), Vec::new());
+        let mut writer = FrameWriter::compressing(Vec::new()).unwrap();
+        writer.write_all(&bytes).unwrap();
+        FrameReader::new(&writer.finish().unwrap()[..]).unwrap().read_to_end(&mut read).unwrap();
+        assert!(read == bytes);
+    }
+
+    fn expect_damage_to_be_found(stream: Vec<u8>) {
+        let mut other_kind = stream.clone();
+        other_kind[3] ^= TAG[3] ^ COMPRESSED_TAG[3];
+        assert!(is_damage(&read_bytes(&mut &other_kind[..]).unwrap_err()));
         assert_eq!(read_bytes(&mut &stream[..]).unwrap(), b"one balance");
         for at in 0..stream.len() {
             let mut flipped = stream.clone();

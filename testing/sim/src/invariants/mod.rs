@@ -174,9 +174,7 @@ impl Invariants {
                 CheckpointImage::read_over(earlier, &mut bytes).expect("it reads back")
             };
             let (earlier, mut changes) = (read(None, earlier), Vec::new());
-            image
-                .write_changes(earlier.archive_end(), &mut changes)
-                .expect("a vector takes any image");
+            image.write_changes(earlier.extent(), &mut changes).expect("a vector takes any image");
             let is_same = bytes_of(read(Some(earlier), &changes)) == file.image;
             check!(
                 is_same,

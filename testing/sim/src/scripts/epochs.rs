@@ -44,6 +44,7 @@ scripts![
     no_replica_can_read_the_entries_for_a_while,
     checkpoints_do_not_keep_an_idle_cluster_busy,
     log_without_commands_stays_short,
+    restart_has_few_entries_to_replay_however_small_they_are,
     list_of_terms_is_not_copied_for_each_entry,
     receipts_catch_up_although_entries_have_little_room,
     leaders_do_not_race_each_other_with_receipts,
@@ -394,6 +395,24 @@ fn checkpoints_do_not_keep_an_idle_cluster_busy(world: &mut World) {
     world.setup.tuning.checkpoint_after_bytes = 200;
     world.restart(ALL);
     world.expect_service();
+}
+
+fn restart_has_few_entries_to_replay_however_small_they_are(world: &mut World) {
+    const ENTRIES: u64 = 600;
+    let tuning = &mut world.setup.tuning;
+    (tuning.checkpoint_after_bytes, tuning.checkpoint_after_entries) = (u64::MAX / 4, ENTRIES);
+    world.restart(ALL);
+    let end = world.invariants.reference(P0).last_index() + 2 * ENTRIES;
+    while world.invariants.reference(P0).last_index() < end {
+        world.wait(100..=100);
+        for node in (DATA & world.setup.nodes).iter() {
+            let disk = world.disk(node.into());
+            let to_replay = |it| disk.last_index(it).saturating_sub(disk.checkpoint_index(it));
+            let entries: u64 =
+                world.partitions().map(crate::invariants::group).map(to_replay).sum();
+            check!(entries <= ENTRIES * 3 / 2, "a restart would replay {entries} entries");
+        }
+    }
 }
 
 /// The other logs follow partition 0's with entries that have no commands. Checkpoints must remove

@@ -13,6 +13,7 @@ use super::helpers::{P0, append};
 use super::scripts;
 use crate::clients::Sent;
 use crate::clock::ms;
+use crate::disk::Task;
 use crate::failure::check;
 use crate::faults::{BadDisk, FOR_EVER};
 use crate::invariants::group;
@@ -29,6 +30,7 @@ scripts![
     holder_is_destroyed_after_it_has_lost_its_leader,
     holder_is_destroyed_and_its_heir_lacks_a_machine,
     holder_is_destroyed_while_the_other_site_catches_up,
+    holder_is_destroyed_while_the_other_site_copies_checkpoints,
     holder_is_destroyed_while_the_voters_grow,
     holder_is_destroyed_when_one_partition_has_closed_the_grant: RotatingRoles,
     site_that_slowness_has_left_alone_is_destroyed,
@@ -165,6 +167,30 @@ fn holder_is_destroyed_while_the_other_site_catches_up(world: &mut World) {
     world.wait(1000..=1500);
     world.hold(|packet| append(packet, A, B));
     world.start(B);
+    world.reach("site B is the heir", |world| world.protection().has_heir);
+    world.wait(30..=60);
+    world.expect_handover();
+}
+
+/// The witness has all that site B lacks. That site must not wait for the copies that have begun, which end only with
+/// their connections' timeouts.
+fn holder_is_destroyed_while_the_other_site_copies_checkpoints(world: &mut World) {
+    world.setup.tuning.replication.replay_bytes_max = 8000;
+    keep_long_logs(world);
+    lose_site_b(world);
+    world.wait(2000..=2500);
+    world.start(B);
+    let copying = |world: &World| {
+        let is_across = |task: &Task| matches!(task, Task::Fetch { from, .. } if A.has(*from));
+        (B & world.setup.nodes).those(|node| world.machine(node).disk.any(is_across))
+    };
+    if world.rng.percent(50) {
+        world.reach("a copy crosses the link", |world| !copying(world).is_empty());
+        world.reach("it has ended", |world| copying(world).is_empty());
+    }
+    world.reach("a copy crosses the link", |world| !copying(world).is_empty());
+    let ends = world.now + ms(6000);
+    copying(world).iter().for_each(|node| world.machine_mut(node).disk.end_fetch_at(ends));
     world.reach("site B is the heir", |world| world.protection().has_heir);
     world.wait(30..=60);
     world.expect_handover();

@@ -15,18 +15,28 @@
 //! corrupted in memory could otherwise reach a second replica in a checkpoint. The two would then
 //! confirm each other's wrong results, and the healthy replicas would stop.
 
-use std::cmp::Ordering;
 use std::io::{self, Read, Write};
-use std::mem;
 use std::sync::Arc;
 
 use model::encoding::{Decoder, encode};
 use model::{ArchiveOffset, PartitionId, decode_exact};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
-use crate::books::account_table::{Page, Row, RowChecksum, Rows};
+use crate::books::account_table::{PAGE_ROWS, Page, Row, RowChecksum, Rows};
 use crate::stored::StoredState;
+use crate::stored::changed_rows::{ChangedRows, WholeRows, replace_rows};
+
+/// The first byte of an increment. A whole image begins with its state's version instead, and so do the increments of
+/// data formats before 22, whose rows are all whole.
+const INCREMENT: u8 = 0xc0;
+
+/// How far an image reaches, which is all that the changes since it depend on.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ImageExtent {
+    pub archive_end: ArchiveOffset,
+    pub accounts: u64,
+}
 
 #[derive(Clone, Debug)]
 pub struct CheckpointImage {
@@ -74,6 +84,10 @@ impl CheckpointImage {
         self.rows.count()
     }
 
+    pub fn extent(&self) -> ImageExtent {
+        ImageExtent { archive_end: self.archive_end(), accounts: self.account_count() as u64 }
+    }
+
     /// Fails if the rows do not match the partition's sums of them. It visits every account.
     pub fn check_accounts(&self) -> io::Result<()> {
         let mut unmatched = Unmatched::of(self.state());
@@ -81,21 +95,45 @@ impl CheckpointImage {
         unmatched.check()
     }
 
-    pub fn write_to(self, writer: &mut impl Write) -> io::Result<()> {
-        self.write_changes(ArchiveOffset(0), writer)
-    }
-
-    /// Writes what is needed to rebuild this image from any earlier one whose archive reaches
-    /// `since`. Each page is released once it is written, so that the partition can change it in
-    /// place again.
+    /// Each page is released once it is written, so that the partition can change it in place again.
     ///
     /// It fails at the end if [`Self::check_accounts`] would, and its output must then be discarded.
-    pub fn write_changes(self, since: ArchiveOffset, writer: &mut impl Write) -> io::Result<()> {
-        let (mut unmatched, mut buffer) = (Unmatched::of(self.state()), Vec::new());
+    pub fn write_to(self, writer: &mut impl Write) -> io::Result<()> {
         writer.write_all(&[StoredState::VERSION])?;
-        write_piece(writer, &(since, self.header), &mut buffer)?;
-        for page in self.rows.into_pages() {
-            write_piece(writer, &changes(&page, since), &mut buffer)?;
+        write_piece(writer, &(ArchiveOffset(0), &self.header), &mut Vec::new())?;
+        self.write_pages(writer, |_, page| {
+            page.iter().map(|&row| (0, row)).collect::<WholeRows<_>>()
+        })
+    }
+
+    /// Like [`Self::write_to`], but it writes only what is needed to rebuild this image from any earlier one that
+    /// reaches `since`.
+    pub fn write_changes(self, since: ImageExtent, writer: &mut impl Write) -> io::Result<()> {
+        if since.archive_end.0 == 0 {
+            return self.write_to(writer);
+        }
+        let Header { state, archive_end, pages } = &*self.header;
+        writer.write_all(&[INCREMENT])?;
+        write_piece(
+            writer,
+            &(StoredState::VERSION, since.archive_end, archive_end, pages),
+            &mut Vec::new(),
+        )?;
+        write_piece(writer, state, &mut Vec::new())?;
+        self.write_pages(writer, |first_row, page| {
+            let old_rows = (since.accounts as usize).saturating_sub(first_row);
+            ChangedRows::of(page, since.archive_end, old_rows)
+        })
+    }
+
+    fn write_pages<T: Serialize>(
+        self,
+        writer: &mut impl Write,
+        piece_of: impl Fn(usize, &[Row]) -> T,
+    ) -> io::Result<()> {
+        let (mut unmatched, mut buffer) = (Unmatched::of(self.state()), Vec::new());
+        for (first_row, page) in (0..).step_by(PAGE_ROWS).zip(self.rows.into_pages()) {
+            write_piece(writer, &piece_of(first_row, &page), &mut buffer)?;
             unmatched.remove(&page);
         }
         unmatched.check()
@@ -104,26 +142,71 @@ impl CheckpointImage {
     /// Reads what [`CheckpointImage::write_changes`] wrote, over an earlier image if it needs one.
     /// Call [`Self::check_accounts`] on the last image before a replica starts from it.
     pub fn read_over(earlier: Option<Self>, reader: &mut impl Read) -> io::Result<Self> {
-        let mut version = [0];
-        reader.read_exact(&mut version)?;
-        let piece = read_piece(reader)?;
-        let mut decoder = Decoder(&piece);
-        let since: ArchiveOffset = decoder.take()?;
-        let state = StoredState::decode(version[0], &mut decoder)?;
-        let (archive_end, pages) = decoder.last()?;
-        let header = Box::new(Header { state, archive_end, pages });
-        let (reached, rows) = earlier.map(|it| (it.archive_end(), it.rows)).unwrap_or_default();
-        if !(since..=header.archive_end).contains(&reached) {
+        let (archive_end, rows) = earlier.map(|it| (it.archive_end(), it.rows)).unwrap_or_default();
+        let mut layers =
+            ImageLayers { archive_end, pages: rows.into_pages().collect(), state: None };
+        layers.read(reader)?;
+        layers.finish()
+    }
+}
+
+/// An image that is being read from a whole one and its increments.
+#[derive(Default)]
+pub struct ImageLayers {
+    archive_end: ArchiveOffset,
+    pages: Vec<Page>,
+    state: Option<LayerState>,
+}
+
+/// Each layer has the whole state apart from the accounts, so only the last one's is worth decoding.
+enum LayerState {
+    Decoded(Box<StoredState>),
+    Encoded { version: u8, bytes: Vec<u8> },
+}
+
+impl ImageLayers {
+    /// Reads the next layer. After an error the image is of no use.
+    pub fn read(&mut self, reader: &mut impl Read) -> io::Result<()> {
+        let mut kind = [0];
+        reader.read_exact(&mut kind)?;
+        let (is_increment, piece) = (kind == [INCREMENT], read_piece(reader)?);
+        let (since, state, (archive_end, pages)) = if is_increment {
+            let (version, since, end) = decode_exact(&piece)?;
+            (since, LayerState::Encoded { version, bytes: read_piece(reader)? }, end)
+        } else {
+            let mut decoder = Decoder(&piece);
+            let since: ArchiveOffset = decoder.take()?;
+            let state = StoredState::decode(kind[0], &mut decoder)?;
+            (since, LayerState::Decoded(state.into()), decoder.last()?)
+        };
+        if !(since..=archive_end).contains(&self.archive_end) {
             return Err(invalid("the incremental checkpoint does not continue the one before it"));
         }
-        let mut pages = rows.into_pages();
-        let read_page = |_| {
-            apply_changes(pages.next().unwrap_or_default(), decode_exact(&read_piece(reader)?)?)
+        for place in 0..pages {
+            self.pages.resize_with(self.pages.len().max(place + 1), Page::default);
+            let (rows, piece) = (Arc::make_mut(&mut self.pages[place]), read_piece(reader)?);
+            let applied = match is_increment {
+                true => decode_exact::<ChangedRows>(&piece)?.apply_to(rows, since),
+                false => replace_rows(rows, decode_exact(&piece)?),
+            };
+            applied.ok_or_else(|| invalid("the changes leave out an account"))?;
+        }
+        self.pages.truncate(pages);
+        (self.archive_end, self.state) = (archive_end, Some(state));
+        Ok(())
+    }
+
+    pub fn finish(self) -> io::Result<CheckpointImage> {
+        let state = match self.state.ok_or_else(|| invalid("the checkpoint has no image"))? {
+            LayerState::Decoded(state) => *state,
+            LayerState::Encoded { version, bytes } => {
+                let mut decoder = Decoder(&bytes);
+                let state = StoredState::decode(version, &mut decoder)?;
+                decoder.last().map(|()| state)?
+            }
         };
-        Ok(Self {
-            rows: (0..header.pages).map(read_page).collect::<io::Result<Vec<_>>>()?.into(),
-            header,
-        })
+        let header = Header { state, archive_end: self.archive_end, pages: self.pages.len() };
+        Ok(CheckpointImage { header: header.into(), rows: self.pages.into() })
     }
 }
 
@@ -161,31 +244,6 @@ impl Unmatched {
                        positions, or one of its decisions is corrupt, so the memory of the node that took it may be faulty";
         if self == Self::default() { Ok(()) } else { Err(invalid(problem)) }
     }
-}
-
-/// Each changed row of a page, after the count of unchanged rows before it.
-type Changes<R> = Vec<(usize, R)>;
-
-fn changes(page: &[Row], since: ArchiveOffset) -> Changes<&Row> {
-    let changed =
-        page.iter().enumerate().filter(|(_, row)| row.last_record >= since || row.amended);
-    let (mut changes, mut next) = (Vec::with_capacity(page.len()), 0);
-    changes.extend(changed.map(|(place, row)| (place - mem::replace(&mut next, place + 1), row)));
-    changes
-}
-
-fn apply_changes(mut page: Page, changes: Changes<Row>) -> io::Result<Page> {
-    let (rows, mut next) = (Arc::make_mut(&mut page), 0_usize);
-    for (unchanged, row) in changes {
-        let place = next.saturating_add(unchanged);
-        match place.cmp(&rows.len()) {
-            Ordering::Less => rows[place] = row.sealed(),
-            Ordering::Equal => rows.push(row.sealed()),
-            Ordering::Greater => return Err(invalid("the changes leave out an account")),
-        }
-        next = place + 1;
-    }
-    Ok(page)
 }
 
 fn write_piece(

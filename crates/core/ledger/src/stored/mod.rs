@@ -3,6 +3,7 @@
 //! Postcard names no fields, so the order in which they are written here is the format. A new field goes at
 //! the end, under later rules or a new [`StoredState::VERSION`].
 
+mod changed_rows;
 pub(crate) mod checkpoint;
 pub(crate) mod cut;
 mod version_13;

@@ -2,8 +2,7 @@
 
 use meridian_ledger::Change::{Block, Fund, SetLimit};
 use meridian_ledger::{
-    ArchiveOffset, Balance, CallRef, CheckpointImage, Command, Opening, Partition, PartitionId,
-    Placement,
+    Balance, CallRef, CheckpointImage, Command, Opening, Partition, PartitionId, Placement,
 };
 
 use crate::bank::{Bank, account, transfer};
@@ -93,7 +92,7 @@ fn p3_a_checkpoint_with_a_corrupt_account_is_not_loaded() {
 fn p3_a_replica_with_a_corrupt_account_writes_no_checkpoint_even_of_the_other_accounts() {
     for bytes in corrupt_images() {
         let image = CheckpointImage::read_over(None, &mut &bytes[..]).unwrap();
-        for since in [ArchiveOffset(0), image.archive_end()] {
+        for since in [Default::default(), image.extent()] {
             assert!(image.clone().write_changes(since, &mut Vec::new()).is_err());
         }
     }

@@ -33,7 +33,7 @@ const IDLE_BYTES_MAX: u64 = 64 << 10;
 const ACCOUNT_BYTES: u64 = 32;
 /// The cost of a checkpoint grows with the number of accounts, so the log between two checkpoints
 /// grows by this much for each account.
-const LOG_BYTES_PER_ACCOUNT: u64 = 12;
+const LOG_BYTES_PER_ACCOUNT: u64 = 8;
 /// While the disks are down to their reserve, all of a node's logs together have about this much after
 /// their checkpoints. The files of a log that holds only barriers take five times as much.
 const LOG_BYTES_OUT_OF_SPACE: u64 = 32 << 20;
@@ -60,7 +60,7 @@ pub(super) struct Storage {
     checkpoint_asked_at: Option<Time>,
     /// Whether the disk has asked for a checkpoint.
     is_checkpoint_wanted: bool,
-    log_bytes: LogBytes,
+    log_places: LogPlaces,
     /// The number of accounts in the last checkpoint, and the end of its records.
     accounts_checkpointed: u64,
     archive_checkpointed: ArchiveOffset,
@@ -80,17 +80,23 @@ struct StoredEpochs {
     next: (u64, Epoch),
 }
 
-/// Places in the log, in bytes since this replica started.
+/// A place in the log, counted from where this replica started.
 #[derive(Clone, Copy, Debug, Default)]
-struct LogBytes {
+struct LogPlace {
+    bytes: u64,
+    entries: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct LogPlaces {
     /// The end of the entries that the executor has taken.
-    taken: u64,
+    taken: LogPlace,
     /// The end of those that count towards a checkpoint: see [`IDLE_BYTES_MAX`].
-    counted: u64,
+    counted: LogPlace,
     /// The end of the entry of the latest checkpoint that was attempted, and of the last that went
     /// to the disk.
-    attempted: u64,
-    checkpointed: u64,
+    attempted: LogPlace,
+    checkpointed: LogPlace,
 }
 
 #[derive(Debug)]
@@ -133,7 +139,7 @@ impl Storage {
             checkpoint: Checkpoint::None,
             checkpoint_asked_at: None,
             is_checkpoint_wanted: false,
-            log_bytes: LogBytes::default(),
+            log_places: LogPlaces::default(),
             accounts_checkpointed: ledger.account_count() as u64,
             archive_checkpointed: ledger.archive_end(),
             backup_cut: None,
@@ -248,15 +254,16 @@ impl Replica {
         replicator: &ReplicatorProxy,
     ) {
         self.storage.last_index = index;
-        let bytes = &mut self.storage.log_bytes;
-        bytes.taken += len as u64 + ENTRY_OVERHEAD_BYTES;
-        if !entry.commands.is_empty() || bytes.taken >= bytes.counted + IDLE_BYTES_MAX {
-            bytes.counted = bytes.taken;
+        let LogPlaces { taken, counted, attempted, .. } = &mut self.storage.log_places;
+        taken.bytes += len as u64 + ENTRY_OVERHEAD_BYTES;
+        taken.entries += 1;
+        if !entry.commands.is_empty() || taken.bytes >= counted.bytes + IDLE_BYTES_MAX {
+            *counted = *taken;
         }
         if matches!(self.storage.checkpoint, Checkpoint::AwaitsEntry)
             && let Some(applied) = replicator.applied(group(self.id))
         {
-            bytes.attempted = bytes.taken;
+            *attempted = *taken;
             self.storage.checkpoint = Checkpoint::AwaitsExecution(entry.epoch, applied);
         }
     }
@@ -403,7 +410,7 @@ impl Replica {
             (replicator.committed_and_durable(group(self.id)), &mut self.storage);
         storage.checkpoint = match mem::take(&mut storage.checkpoint) {
             Checkpoint::AwaitsLog(index, applied, image) if index <= durable => {
-                storage.log_bytes.checkpointed = storage.log_bytes.attempted;
+                storage.log_places.checkpointed = storage.log_places.attempted;
                 (storage.checkpoint_asked_at, storage.is_checkpoint_wanted) = (None, false);
                 storage.accounts_checkpointed = image.account_count() as u64;
                 storage.archive_checkpointed = image.archive_end();
@@ -423,7 +430,7 @@ impl Replica {
         partitions_here: usize,
         &Outbox { now, is_out_of_space, .. }: &Outbox,
     ) -> u64 {
-        let Storage { checkpoint_asked_at, accounts_checkpointed, log_bytes, .. } = self.storage;
+        let Storage { checkpoint_asked_at, accounts_checkpointed, log_places, .. } = self.storage;
         if !replicator.holds_group(group(self.id))
             || checkpoint_asked_at.is_some_and(|at| now < at + 2 * CHECKPOINT_PATIENCE)
         {
@@ -437,10 +444,14 @@ impl Replica {
             tuning.checkpoint_interval_bytes().max(accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
         let room = LOG_BYTES_OUT_OF_SPACE / partitions_here as u64;
         let worth = if is_out_of_space { worth.min(room) } else { worth };
-        let logged = log_bytes.counted.saturating_sub(log_bytes.checkpointed);
+        let LogPlaces { counted, checkpointed, .. } = log_places;
+        let bytes = counted.bytes.saturating_sub(checkpointed.bytes) + opened * ACCOUNT_BYTES;
+        // Every log has an entry in nearly every epoch.
+        let entries = counted.entries.saturating_sub(checkpointed.entries) * partitions_here as u64;
+        let to_replay = 100 * bytes / worth + 100 * entries / tuning.checkpoint_after_entries;
         let uncovered = self.ledger().archive_end().0 - self.storage.archive_checkpointed.0;
         let allowed = tuning.offloading.map_or(u64::MAX, |it| it.checkpoint_every(partitions_here));
-        (100 * (logged + opened * ACCOUNT_BYTES) / worth).max(100 * uncovered / allowed)
+        to_replay.max(100 * uncovered / allowed)
     }
 
     pub fn want_checkpoint(&mut self) {

@@ -4,6 +4,9 @@
 //! The log is kept back to the checkpoint of every replica in the group. Whichever checkpoint is
 //! fetched, the entries after it are then still there when the fetch ends.
 //!
+//! A follower that lacks more than `Tuning::replay_bytes_max` fetches a checkpoint even if the log reaches it. The
+//! entries are kept all the same: for the witness, and for a follower whose fetches fail.
+//!
 //! Invariant: beyond what its own checkpoint needs, a replica keeps at most `retain_bytes_max`. A
 //! leader keeps what it has committed within twice `Tuning::lag_limit`, if that is more.
 //!
@@ -20,13 +23,19 @@ use crate::liveness::clock::Time;
 use crate::log::Log;
 use crate::log::config::Applied;
 use crate::log_id::LogId;
+use crate::replica_status::ReplicaStatus;
 use crate::rules::Rule;
 use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
+use crate::tuning::Tuning;
 
 /// The log's size is sampled, and the log is compacted, in steps of `retain_absent_bytes` divided
 /// by this.
 const STEPS: u64 = 16;
+/// The same for `replay_bytes_max`, if that gives shorter steps.
+const REPLAY_STEPS: u64 = 4;
+/// A replica gives up a copy that it can do without after this many failures, which is one for each source in a site.
+const FAILURES_MAX: u32 = 3;
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -47,6 +56,8 @@ pub struct CatchUp {
     tried: NodeSet,
     /// The sources whose archives have contradicted this replica's since then.
     contradicted_by: NodeSet,
+    /// How many fetches have failed since then.
+    failures: u32,
     retry_at: Time,
     /// Sampled log indexes, each with the total bytes that had been appended up to it.
     milestones: VecDeque<(u64, u64)>,
@@ -55,6 +66,16 @@ pub struct CatchUp {
 impl CatchUp {
     pub fn new(checkpoint: u64) -> Self {
         Self { checkpoint, ..Self::default() }
+    }
+
+    pub fn keeps_failing(&self) -> bool {
+        self.failures >= FAILURES_MAX
+    }
+
+    /// A follower whose log ends before this index does better to fetch a checkpoint. This replica has one that will do.
+    pub fn replays_from(&self, log: &Log, tuning: &Tuning) -> Option<u64> {
+        let index = self.index_back(log, tuning.replay_bytes_max);
+        (log.base().index < index && index <= self.checkpoint).then_some(index)
     }
 
     /// The newest milestone with at least `bytes` of log after it.
@@ -85,7 +106,8 @@ impl Replica {
     pub(super) fn trim_log(&mut self, cluster: &ClusterView) {
         let (log, catch_up, tuning) = (self.raft.store(), &mut self.catch_up, &cluster.tuning());
         let measured = catch_up.milestones.back().map_or(0, |&(_, weight)| weight);
-        if log.appended_bytes() > measured + tuning.retain_absent_bytes / STEPS {
+        let step = (tuning.retain_absent_bytes / STEPS).min(tuning.replay_bytes_max / REPLAY_STEPS);
+        if log.appended_bytes() > measured + step {
             catch_up.milestones.push_back((log.last().index, log.appended_bytes()));
         }
         // A replica that lacks only the entries after `horizon` counts as caught up. If the leader
@@ -97,7 +119,10 @@ impl Replica {
         };
         let needed_by = |node| {
             let status = cluster.status(node, self.group);
-            let needed = status.map_or(0, |status| status.checkpoint.max(status.fetching));
+            // A fetch may fail, so entries that a peer could use stay until it has ended.
+            let is_reached = |it: &ReplicaStatus| it.last.index >= log.base().index;
+            let needed = status
+                .map_or(0, |it| it.checkpoint.max(if is_reached(it) { 0 } else { it.fetching }));
             needed.max(if cluster.peers.alive().has(node) {
                 back(tuning.retain_bytes_max).min(horizon)
             } else {
@@ -134,6 +159,13 @@ impl Replica {
             || self.lacks_history() && !has_near_source()
     }
 
+    /// If no peer has the checkpoint that is needed, the leader that required it is gone. The next leader may require
+    /// less, and the witness may have the entries. Neither must wait until a fetch from a lost site has timed out.
+    pub(super) fn forget_unmet_need(&mut self, cluster: &ClusterView) {
+        let is_met = |&needs: &u64| self.choose_source(cluster, needs).is_some();
+        self.catch_up.needs = self.catch_up.needs.filter(is_met);
+    }
+
     /// Starts a fetch if one is needed and there is a source. Returns whether it did.
     pub fn start_fetch(&mut self, cluster: &mut ClusterView) -> bool {
         if self.is_closing_gap() {
@@ -142,9 +174,6 @@ impl Replica {
         let lowest = |it: &Stranded| it.gap.source_begins_at.unwrap_or(u64::MAX).min(it.needs());
         let needs = self.storage.stranded.as_ref().map(lowest).or(self.catch_up.needs);
         let source = needs.and_then(|needs| self.choose_source(cluster, needs));
-        // If no peer has such a checkpoint, the leader that required it is gone. The next leader
-        // may require less.
-        self.catch_up.needs = source.and(self.catch_up.needs);
         let is_far = source.is_some_and(|(from, _)| !self.group_config.site(self.site).has(from));
         self.catch_up.far_since = is_far.then(|| self.catch_up.far_since.unwrap_or(cluster.now()));
         if self.awaits_neighbours_copy(cluster) {
@@ -186,7 +215,7 @@ impl Replica {
         self.catch_up.checkpoint <= LogId::ORIGIN.index && self.storage.stranded.is_none()
     }
 
-    /// Whether a replica of this site, which has less to copy, is about to bring the checkpoint across the link.
+    /// Whether a replica of this site is bringing the checkpoint across the link, or has less to copy and is about to.
     /// It need cross only once. A neighbour that has stopped fetching holds nobody up.
     fn awaits_neighbours_copy(&self, cluster: &ClusterView) -> bool {
         let CatchUp { needs: Some(needs), far_since: Some(since), .. } = self.catch_up else {
@@ -199,9 +228,10 @@ impl Replica {
         self.storage.stranded.is_none()
             && statuses.any(|(node, status)| {
                 let may_yet_begin = cluster.now() < since + cluster.answer_time(node);
-                status.last.index < needs
+                let is_next = status.last.index < needs
                     && (status.last.index, Reverse(node)) > own
-                    && (fetching.has(node) || may_yet_begin)
+                    && (fetching.has(node) || may_yet_begin);
+                is_next || status.fetches_across && status.fetching >= needs && !status.cannot_fetch
             })
     }
 
@@ -235,6 +265,7 @@ impl Replica {
 
     pub fn fetch_failed(&mut self, cluster: &ClusterView) {
         self.catch_up.fetching = None;
+        self.catch_up.failures = self.catch_up.failures.saturating_add(1);
         self.catch_up.retry_at = cluster.now() + cluster.tuning().lag_limit;
     }
 
@@ -248,7 +279,7 @@ impl Replica {
     /// reached it. This replica may have acknowledged the entries after that point, and discarding
     /// them could lose a commit.
     pub fn checkpoint_fetched(&mut self, cluster: &mut ClusterView, applied: Applied) -> bool {
-        self.catch_up.contradicted_by = NodeSet::EMPTY;
+        (self.catch_up.contradicted_by, self.catch_up.failures) = (NodeSet::EMPTY, 0);
         if self.storage.stranded.is_some() {
             self.start_again(cluster, applied);
             return true;

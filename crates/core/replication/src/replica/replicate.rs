@@ -47,6 +47,11 @@ pub struct FollowerStream {
     /// Whether the leader is still looking for the point where the two logs diverge. It sends only
     /// empty appends until it has found it.
     probing: bool,
+    /// The index from which the follower is offered the log. It must fetch a checkpoint to get there.
+    oldest: u64,
+    /// Where that is for a follower that was found too far behind to replay. It is chosen once while the follower
+    /// stays in contact, or a slow copy would be followed by another for ever.
+    skips_to: Option<u64>,
     /// The index of the checkpoint that the follower last reported.
     checkpoint: u64,
     /// The last index and the size of each unacknowledged append.
@@ -112,6 +117,8 @@ struct Source<'a> {
     /// The replicas in the other site.
     far: NodeSet,
     is_throttled: bool,
+    /// See `CatchUp::replays_from`.
+    replays_from: Option<u64>,
 }
 
 impl Source<'_> {
@@ -230,6 +237,8 @@ impl FollowerStream {
             matched: 0,
             next: log.last().index + 1,
             probing: false,
+            oldest: log.base().index,
+            skips_to: None,
             checkpoint: 0,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
@@ -248,10 +257,21 @@ impl FollowerStream {
         self.read.clear();
     }
 
+    /// Decides how much of the log the follower is offered. It gets all of it if commits may be waiting for it.
+    fn place_oldest(&mut self, source: &Source, is_listening: bool, cannot_fetch: bool) {
+        let is_too_far = source.replays_from.filter(|&index| self.next <= index);
+        self.skips_to = self.skips_to.or(is_too_far).filter(|_| is_listening);
+        let skipped = self.skips_to.filter(|_| source.is_throttled && !cannot_fetch);
+        self.oldest = source.log.base().index.max(skipped.unwrap_or(0));
+        if self.next <= self.oldest || !is_listening {
+            self.probe_from(self.next.max(self.oldest + 1));
+        }
+    }
+
     /// A follower that has rejected the start of the log is probed again as soon as it reports a newer
     /// checkpoint, because commits may be waiting for it.
-    fn note_checkpoint(&mut self, checkpoint: u64, log: &Log) {
-        if checkpoint > self.checkpoint && self.probing && self.next == log.base().index + 1 {
+    fn note_checkpoint(&mut self, checkpoint: u64) {
+        if checkpoint > self.checkpoint && self.probing && self.next == self.oldest + 1 {
             self.sent_at = None;
         }
         self.checkpoint = checkpoint;
@@ -290,8 +310,11 @@ impl FollowerStream {
             || self.commit_known < self.commit_owed(source.committed);
         if unanswered && self.quiet_for(cluster) >= 2 * cluster.answer_time(self.node) {
             self.note_sent(cluster, source, 0);
-            let append = Message::Append(source.append(self.next, Vec::new()));
-            cluster.send(self.node, source.group, source.term, append);
+            let append = Append {
+                oldest: self.next == self.oldest + 1,
+                ..source.append(self.next, Vec::new())
+            };
+            cluster.send(self.node, source.group, source.term, Message::Append(append));
         }
     }
 
@@ -340,18 +363,16 @@ impl Replica {
             voters: log.config_at(log.last().index).voters.all(),
             far: self.group_config.site(self.site.other()),
             is_throttled: !starved,
+            replays_from: self.catch_up.replays_from(log, cluster.tuning()),
         };
         let mut ready = NodeSet::EMPTY;
         for follower in &mut leader.followers {
             follower.credit.earn(cluster, source.distance(follower.node), log, tick);
-            if follower.next <= log.base().index || !leader.listening.has(follower.node) {
-                follower.probe_from(follower.next.max(log.base().index + 1));
-            }
-            if !leader.listening.has(follower.node) {
-                continue;
-            }
-            if let Some(status) = cluster.status(follower.node, self.group) {
-                follower.note_checkpoint(status.checkpoint, log);
+            let is_listening = leader.listening.has(follower.node);
+            let status = cluster.status(follower.node, self.group).filter(|_| is_listening);
+            follower.place_oldest(&source, is_listening, status.is_some_and(|it| it.cannot_fetch));
+            if let Some(status) = status {
+                follower.note_checkpoint(status.checkpoint);
                 if !follower.probing && status.backlog != Backlog::Full {
                     ready = ready.with(follower.node);
                 }
@@ -415,7 +436,7 @@ impl Replica {
         follower.probe_from(may_match.max(follower.matched) + 1);
         // Probe again at once, unless the rejection is at the start of our log. That one will be
         // repeated until the follower has fetched a checkpoint.
-        if index > self.raft.store().base().index {
+        if index > follower.oldest.max(self.raft.store().base().index) {
             (follower.sent_at, self.dirty) = (None, true);
         }
     }

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_replication::{Effect, GroupId, Mode, NodeId, Packet};
+use meridian_replication::{Effect, GroupId, Mode, NodeId, Packet, Tuning};
 
 use crate::world::{GROUPS, MS, SITE_A, SITE_B, World};
 use crate::{SECOND, assert_whole, short_logs};
@@ -153,10 +153,23 @@ fn a_learner_writes_lazily_only_while_every_voter_is_at_work() {
         world.machine(3).writes - before
     };
     let mut world = idle_world();
-    assert!((24..=27).contains(&writes_of_learner(&mut world)));
+    assert!((5..=6).contains(&writes_of_learner(&mut world)));
+    world.machine(2).sync_time = 100 * MS;
+    assert!((24..=27).contains(&writes_of_learner(&mut world)), "it stands in for its neighbour");
+    world.machine(2).sync_time = MS / 2;
+    world.run(100 * MS);
     world.kill(&[5]);
     world.run(80 * MS);
     assert!(writes_of_learner(&mut world) >= 99);
+}
+
+#[test]
+fn a_learner_that_writes_lazily_is_not_taken_for_slow() {
+    let mut world = loaded_world();
+    for _ in 0..300 {
+        world.run(10 * MS);
+        assert!(world.node(1).overview().nodes.iter().all(|node| node.slow.is_empty()));
+    }
 }
 
 #[test]
@@ -194,6 +207,42 @@ fn a_site_fetches_each_checkpoint_across_the_link_once_even_if_the_first_fetcher
         let across = world.fetches.iter().filter(|(_, from)| SITE_A.contains(&from.0)).count();
         assert_eq!(across, usize::from(GROUPS), "{:?}", world.fetches);
     }
+}
+
+/// Site B is about to return. It lacks five times as much as it may replay, and the logs still have all of that.
+fn far_behind() -> World {
+    let mut world = World::founded(Tuning { replay_bytes_max: 400_000, ..Tuning::default() });
+    world.payload_len = PAYLOAD_LEN as usize;
+    world.kill(SITE_B);
+    world.run(8 * SECOND);
+    world
+}
+
+#[test]
+fn a_site_that_is_far_behind_copies_each_checkpoint_once_although_the_log_reaches_it() {
+    for fetch_time in [100 * MS, 3 * SECOND] {
+        let mut world = far_behind();
+        let (before, began) = (world.link.bytes, world.now);
+        world.fetch_time = fetch_time;
+        world.start(SITE_B);
+        world.run(8 * fetch_time + 2 * SECOND);
+        let not_missed = GROWTH as f64 * (world.now - began).as_secs_f64();
+        assert!((world.link.bytes - before) as f64 <= 2.0 * not_missed + 2.0 * GROWTH as f64);
+        world.run(6 * SECOND);
+        assert_whole(&mut world);
+        let across = world.fetches.iter().filter(|(_, from)| SITE_A.contains(&from.0)).count();
+        let groups = usize::from(GROUPS);
+        assert_eq!((across, world.fetches.len()), (groups, 3 * groups), "{:?}", world.fetches);
+    }
+}
+
+#[test]
+fn a_site_whose_fetches_keep_failing_catches_up_from_the_log() {
+    let mut world = far_behind();
+    world.fetches_fail = true;
+    world.start(SITE_B);
+    world.run(15 * SECOND);
+    assert_whole(&mut world);
 }
 
 #[test]

@@ -174,6 +174,7 @@ pub struct World {
     /// The least length of a payload.
     pub payload_len: usize,
     pub fetch_time: Duration,
+    pub fetches_fail: bool,
     pub proposing: bool,
     pub checkpointing: bool,
     /// Whether a fetch compares the two archives, as the store's does. It is off so that it hides no
@@ -244,6 +245,7 @@ impl World {
             link: SiteLink::default(),
             payload_len: 0,
             fetch_time: 100 * MS,
+            fetches_fail: false,
             proposing: true,
             checkpointing: true,
             compares_archives: false,
@@ -530,6 +532,7 @@ impl World {
             {
                 replicator.fetch_contradicted(now, group, from)
             }
+            Event::Fetch(group, _) if self.fetches_fail => replicator.fetch_failed(now, group),
             Event::Fetch(group, from) => {
                 self.fetches.push((me, from));
                 let (applied, archive) = self.machine(from.0).disk.checkpoints[&group].clone();

@@ -1,5 +1,5 @@
-//! One file of a checkpoint: a header, and then one or more images, each as changes to the one
-//! before.
+//! One file of a checkpoint: a header, and then a whole image or an increment. Before data format 22, a file from a
+//! peer could have several, each as changes to the one before.
 
 use std::fmt::Display;
 use std::io::{self, Read};
@@ -7,12 +7,14 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fs_err::File;
-use ledger::{ArchiveOffset, CheckpointImage, Epoch, UnknownFormat};
+use ledger::{
+    ArchiveOffset, CheckpointImage, Epoch, ImageExtent, ImageLayers, PartitionId, UnknownFormat,
+};
 use replication::Applied;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Pacer;
-use crate::error::{failed_read, is_bad_copy, unknown_format};
+use crate::error::{damage, failed_read, is_bad_copy, unknown_format};
 use crate::files::{Reaper, ThrottledWriter, read_some};
 use crate::frame::{self, FrameReader, FrameWriter};
 
@@ -29,6 +31,22 @@ pub struct Header {
 }
 
 impl Header {
+    pub fn extent(&self) -> ImageExtent {
+        ImageExtent { archive_end: self.archive_end, accounts: self.accounts }
+    }
+
+    /// Fails as damaged unless this is the image that the header describes, and its accounts add up.
+    pub fn check(&self, partition: PartitionId, image: &CheckpointImage) -> io::Result<()> {
+        image.check_accounts()?;
+        if (image.partition(), image.archive_end()) != (partition, self.archive_end) {
+            return Err(damage(format!(
+                "the checkpoint of partition {} holds another partition, or contradicts its header",
+                partition.0
+            )));
+        }
+        Ok(())
+    }
+
     pub fn follows(&self, earlier: &Self) -> bool {
         self.since <= earlier.archive_end && earlier.applied.index <= self.applied.index
     }
@@ -50,7 +68,7 @@ impl<'a> Draft<'a> {
         let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
         let mut writer = ThrottledWriter::new(file, pacer);
         frame::write_value(&mut writer, &header)?;
-        Ok(Self { header, image: FrameWriter::new(writer)?, reaper })
+        Ok(Self { header, image: FrameWriter::compressing(writer)?, reaper })
     }
 
     pub fn finish(self) -> io::Result<CheckpointFile> {
@@ -104,18 +122,9 @@ impl CheckpointFile {
         verified.map(drop).map_err(|error| in_file(self.file(), error))
     }
 
-    pub fn read_over(&self, mut image: Option<CheckpointImage>) -> io::Result<CheckpointImage> {
-        let read = || {
-            let mut images = self.images()?;
-            loop {
-                let newer = CheckpointImage::read_over(image, &mut images)?;
-                if images.is_at_end()? {
-                    return Ok(newer);
-                }
-                image = Some(newer);
-            }
-        };
-        read().map_err(|error| in_file(self.file(), error))
+    pub fn read_into(&self, layers: &mut ImageLayers) -> io::Result<()> {
+        let read = self.images().and_then(|mut images| read_layers(&mut images, layers));
+        read.map_err(|error| in_file(self.file(), error))
     }
 
     pub fn file(&self) -> &File {
@@ -127,6 +136,18 @@ impl Drop for CheckpointFile {
     fn drop(&mut self) {
         if let Some((file, reaper)) = self.file.take().zip(self.reaper.as_ref()) {
             reaper.close(file);
+        }
+    }
+}
+
+pub fn read_layers(
+    images: &mut FrameReader<impl Read>,
+    layers: &mut ImageLayers,
+) -> io::Result<()> {
+    loop {
+        layers.read(images)?;
+        if images.is_at_end()? {
+            return Ok(());
         }
     }
 }

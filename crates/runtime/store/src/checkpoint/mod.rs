@@ -14,34 +14,25 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
 
 use fs_err::File;
-use ledger::{ArchiveOffset, CheckpointImage, Partition, PartitionId};
+use ledger::{CheckpointImage, ImageExtent, ImageLayers, PartitionId};
 use node::disk::Checkpoint;
 use parking_lot::Mutex;
 use replication::Applied;
 
 use crate::archive::Archive;
 use crate::control::Pacer;
-use crate::error::damage;
 use crate::files::{Reaper, create_dir, existing, sync_dir};
-pub use file::{CheckpointFile, Draft, Header};
+pub use file::{CheckpointFile, Draft, Header, read_layers};
 
-/// A whole image is written again after so many sets of changes, or once the stack is so many times
-/// its size.
-#[derive(Clone, Copy)]
-struct Limit {
-    layers: u32,
-    size: f64,
-}
-
-const AT_LEISURE: Limit = Limit { layers: 12, size: 1.5 };
-/// Checkpoints come in a hurry while a replica catches up, and at the highest rates. A whole image
-/// would then double the log's writes, and hold up the checkpoints that free its segments.
-const IN_A_HURRY: Limit = Limit { layers: 24, size: 3.0 };
-/// A checkpoint is in a hurry if it comes this soon after the partition's last.
-const HURRY: Duration = Duration::from_secs(30);
+/// A whole image is written again after so many increments, or once the stack is so many times its size. A start reads
+/// them all.
+const LAYERS_MAX: u32 = 32;
+const SIZE_MAX: f64 = 3.0;
+/// Partitions grow alike, so each stops up to this many increments short. If their whole images came together, the
+/// last would wait for all the others, and a restart would meanwhile have more and more to replay.
+const TURNS: u32 = 6;
 
 /// Who produced a checkpoint. The node and a state transfer may write one for the same partition at
 /// once, so each has its own draft.
@@ -90,41 +81,41 @@ impl Stack {
         self.0.iter().map(|file| file.len()).sum()
     }
 
+    pub fn layers(&self) -> io::Result<ImageLayers> {
+        let mut layers = ImageLayers::default();
+        self.0.iter().try_for_each(|file| file.read_into(&mut layers)).map(|()| layers)
+    }
+
     pub fn image(&self) -> io::Result<CheckpointImage> {
-        let image =
-            self.0.iter().try_fold(None, |earlier, file| file.read_over(earlier).map(Some))?;
-        Ok(image.expect("a stack has a file"))
+        self.layers()?.finish()
     }
 
     pub fn load(&self, partition: PartitionId) -> io::Result<Checkpoint> {
-        let image = self.image()?;
-        image.check_accounts()?;
-        let (header, ledger) = (self.header(), Partition::from(image));
-        if (ledger.id(), ledger.archive_end()) != (partition, header.archive_end) {
-            return Err(damage(format!(
-                "the checkpoint of partition {} holds another partition, or contradicts its header",
-                partition.0
-            )));
-        }
-        Ok(Checkpoint { applied: header.applied.clone(), ledger })
+        let (header, image) = (self.header(), self.image()?);
+        header.check(partition, &image)?;
+        Ok(Checkpoint { applied: header.applied.clone(), ledger: image.into() })
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.0.iter().any(|file| file.is_damaged.load(Relaxed))
+    }
+
+    /// Nothing more is stored on top of it.
+    pub fn note_damage(&self, error: &io::Error) {
+        self.0.last().expect("a stack has a file").note_damage(error);
     }
 
     /// Whether another incremental file may be added. Growth from new accounts does not count
     /// against the stack, since a full image would grow by as much.
-    fn has_room(&self, limit: Limit) -> io::Result<bool> {
-        if self.0.iter().any(|file| file.is_damaged.load(Relaxed)) {
+    fn has_room(&self, partition: PartitionId) -> io::Result<bool> {
+        if self.is_damaged() {
             return Ok(false);
         }
         let (lowest, newest) = (&self.0[0], self.header());
         let growth = newest.accounts as f64 / lowest.header.accounts.max(1) as f64;
         let whole_len = lowest.len()? as f64 * growth;
-        Ok(newest.layers < limit.layers && (self.len()? as f64) < limit.size * whole_len)
-    }
-}
-
-impl From<CheckpointFile> for Stack {
-    fn from(file: CheckpointFile) -> Self {
-        Self(vec![file.into()])
+        let layers_max = LAYERS_MAX - u32::from(partition.0) % TURNS;
+        Ok(newest.layers < layers_max && (self.len()? as f64) < SIZE_MAX * whole_len)
     }
 }
 
@@ -136,7 +127,7 @@ pub fn path(dir: &Path, partition: PartitionId, place: usize) -> PathBuf {
 
 /// The files of a partition's stack from this place upwards, whether or not they belong together.
 pub fn files_from(dir: &Path, partition: PartitionId, first: usize) -> io::Result<Vec<PathBuf>> {
-    existing((first..=IN_A_HURRY.layers as usize).map(|place| path(dir, partition, place)))
+    existing((first..=LAYERS_MAX as usize).map(|place| path(dir, partition, place)))
 }
 
 /// Deletes the files of a partition's stack from this place upwards.
@@ -151,7 +142,6 @@ pub struct Checkpoints {
     partition: PartitionId,
     reaper: Reaper,
     newest: Mutex<Option<Stack>>,
-    hurried_at: Mutex<Option<Instant>>,
 }
 
 impl Checkpoints {
@@ -161,8 +151,7 @@ impl Checkpoints {
         create_dir(dir)?;
         // A killed process may have renamed a draft and not yet made that durable.
         sync_dir(dir)?;
-        let (newest, hurried_at) = Default::default();
-        let checkpoints = Self { dir: dir.to_owned(), partition, reaper, newest, hurried_at };
+        let checkpoints = Self { dir: dir.to_owned(), partition, reaper, newest: Mutex::default() };
         for author in [Author::ThisNode, Author::Peer] {
             checkpoints.remove_draft(author)?;
         }
@@ -182,11 +171,6 @@ impl Checkpoints {
         (newest.clone(), places.map(|place| File::open(self.path(place))).collect())
     }
 
-    /// Makes the next checkpoint count as in a hurry, if it comes soon.
-    pub fn hurry(&self) {
-        *self.hurried_at.lock() = Some(Instant::now());
-    }
-
     /// Stores the node's own image, unless a later one is stored.
     pub fn write(
         &self,
@@ -196,22 +180,19 @@ impl Checkpoints {
         pacer: Pacer,
         before_replacing: impl FnOnce(Option<&Stack>) -> io::Result<()>,
     ) -> io::Result<()> {
-        let is_in_a_hurry = self.hurried_at.lock().is_some_and(|at| at.elapsed() < HURRY);
-        let limit = if is_in_a_hurry { IN_A_HURRY } else { AT_LEISURE };
         let (since, layers) = match self.newest() {
-            Some(stack) if stack.has_room(limit)? => {
-                (stack.header().archive_end, stack.header().layers + 1)
+            Some(stack) if stack.has_room(self.partition)? => {
+                (stack.header().extent(), stack.header().layers + 1)
             }
-            _ => (ArchiveOffset(0), 0),
+            _ => Default::default(),
         };
-        let (archive_end, accounts) = (image.archive_end(), image.account_count() as u64);
-        let header = Header { applied, epoch: image.epoch(), archive_end, accounts, since, layers };
-        assert!(header.archive_end <= archive.end(), "a checkpoint is ahead of its archive");
+        let (epoch, ImageExtent { archive_end, accounts }) = (image.epoch(), image.extent());
+        let header =
+            Header { applied, epoch, archive_end, accounts, since: since.archive_end, layers };
+        assert!(archive_end <= archive.end(), "a checkpoint is ahead of its archive");
         let mut draft = self.draft(Author::ThisNode, header, pacer)?;
         image.write_changes(since, &mut draft.image)?;
-        self.install(draft.finish()?.into(), archive, before_replacing)?;
-        self.hurry();
-        Ok(())
+        self.install(draft.finish()?, archive, before_replacing).map(drop)
     }
 
     pub fn draft<'a>(
@@ -227,15 +208,15 @@ impl Checkpoints {
     /// `before_replacing` is given the stored one, which stays in place until it returns.
     pub fn install(
         &self,
-        draft: Stack,
+        draft: CheckpointFile,
         archive: &Archive,
         before_replacing: impl FnOnce(Option<&Stack>) -> io::Result<()>,
     ) -> io::Result<bool> {
-        let (header, file) = (draft.header(), draft.0[0].file());
+        let (header, file) = (&draft.header, draft.file());
         archive.sync(header.archive_end)?;
         file.sync_data()?;
         let mut newest = self.newest.lock();
-        if newest.as_ref().is_some_and(|stored| !header.follows(stored.header())) {
+        if newest.as_ref().is_some_and(|it| !header.follows(it.header())) {
             return fs_err::remove_file(file.path()).map(|()| false);
         }
         before_replacing(newest.as_ref())?;
@@ -243,7 +224,7 @@ impl Checkpoints {
         fs_err::rename(file.path(), self.path(below.len()))?;
         sync_dir(&self.dir)?;
         self.remove_files_from(below.len() + 1)?;
-        *newest = Some(Stack([below, draft.files()].concat()));
+        *newest = Some(Stack([below, &[draft.into()]].concat()));
         Ok(true)
     }
 

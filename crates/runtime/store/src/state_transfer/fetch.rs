@@ -1,33 +1,37 @@
 //! Catches a partition up to a peer's newest checkpoint.
 //!
-//! The archive is copied first and the checkpoint last. Copying the archive can take minutes, and a
+//! Most of the archive is copied before the checkpoint is chosen. That can take minutes, and a
 //! checkpoint chosen before that could by then be older than the start of the peer's log. The
 //! archive is appended to in the ordinary way, so whatever a crash leaves of it need only be
 //! compared, and not copied again.
+//!
+//! The checkpoint crosses the wire as one increment over this replica's own. It is stored whole, because a fallback
+//! may keep the old one, and damage to one file must not cost both. Five million accounts take about a second to load
+//! and another to store, so the end of the archive is copied meanwhile, and the link does not stand idle.
 //!
 //! Invariant: no record that this replica's own log has made is replaced, because all are confirmed before a fetch
 //! begins. If the peer lacks one, the ledger has lost a history, which the logs' samples may be too few to show.
 //!
 //! Old records are left out if the object stores have them, or if the node lets them wait for `backfill`.
 
-use std::io::{self, Read, Write};
+use std::io;
+use std::thread;
 use std::time::{Duration, Instant};
 
-use ledger::{ArchiveOffset, PartitionId};
+use ledger::{ArchiveOffset, CheckpointImage, PartitionId};
 use node::disk::{Checkpoint, Done, Replayed};
 use replication::NodeId;
 
 use super::Failure::{self, Disk, Peer};
 use super::{
-    Comparison, Holdings, Offer, Request, ask, compare, is_same, receive_records, report_gaps,
+    BYTES_PER_SECOND, Comparison, Holdings, Offer, Request, ask, compare, is_same, receive_records,
+    report_gaps,
 };
 use crate::archive::{Archive, Gap, Generation, Remote};
-use crate::checkpoint::{Author, Header, Stack};
+use crate::checkpoint::{Author, CheckpointFile, Header, Stack};
 use crate::control::{Control, Pacer};
-use crate::error::{is_bad_copy, unknown_format};
-use crate::files::STEP_LEN;
 use crate::frame::{self, FrameReader};
-use crate::partitions::{PartitionFiles, Storage};
+use crate::partitions::{PartitionFiles, Storage, join};
 use crate::{Stream, fallback};
 
 const PROGRESS_GAP: Duration = Duration::from_millis(250);
@@ -35,6 +39,8 @@ const APPEND_PATIENCE: Duration = Duration::from_secs(2);
 const POLL_GAP: Duration = Duration::from_millis(10);
 /// A source that grows as fast as it can be copied would be chased for ever.
 const ROUNDS_MAX: usize = 4;
+/// This much of the archive is copied in the time that it takes to load one account.
+const COPIED_PER_ACCOUNT: u64 = 64;
 /// Less than this is copied in a moment.
 const DEFERRED_LEN_MIN: u64 = 8 << 20;
 
@@ -132,24 +138,85 @@ impl Fetch<'_> {
             if round == 0 && archive.gap().is_none() {
                 self.leave_gap(&theirs, &offer.header, may_defer)?;
             }
-            self.copy_archive(offer.header.archive_end)?;
+            let before_loading = leaving_time_to_load(&offer.header, 2);
+            if before_loading <= self.agreed {
+                break;
+            }
+            self.copy_archive(before_loading)?;
         }
-        let offer = self.ask(Request::Checkpoint(archive.partition)).map_err(Peer)?;
-        let draft = self.copy_checkpoint(offer)?;
-        self.copy_archive(draft.header().archive_end)?;
-        // The source only logs a connection that ends without this.
-        drop(frame::write_value(&mut self.stream, &Request::Close));
-        let is_the_peers = |error: &_| is_bad_copy(error) || unknown_format(error).is_some();
-        let blame = |error| if is_the_peers(&error) { Peer(error) } else { Disk(error) };
-        let checkpoint = draft.load(archive.partition).map_err(blame)?;
-        if !archive.confirm_copy(draft.header().archive_end, self.generation) {
+        let Offer { header, len } = self.ask(Request::Prepare(archive.partition)).map_err(Peer)?;
+        let header = Header { since: ArchiveOffset(0), layers: 0, ..header };
+        let image = self.receive_image(&header)?;
+        self.progress.advance(len as usize);
+        let (draft, checkpoint) = self.store(header, image)?;
+        if !archive.confirm_copy(draft.header.archive_end, self.generation) {
             return Err(Peer(overtaken()));
         }
-        let new = (draft.header().applied.index, draft.header().epoch);
+        let new = (draft.header.applied.index, draft.header.epoch);
         let installed = checkpoints
             .install(draft, archive, |old| fallback::keep(storage, archive.partition, old, new))
             .map_err(Disk)?;
         if installed { Ok(checkpoint) } else { Err(Peer(outdated())) }
+    }
+
+    /// Takes the checkpoint that the source is preparing.
+    fn receive_image(&mut self, header: &Header) -> Result<CheckpointImage, Failure> {
+        let own = self.partition_files.checkpoints.newest().filter(|it| !it.is_damaged());
+        let halfway = ArchiveOffset(self.agreed.0.midpoint(header.archive_end.0));
+        let base = self.while_copying(leaving_time_to_load(header, 1).max(halfway), || {
+            let load = |own: Stack| {
+                let layers = own.layers().inspect_err(|error| own.note_damage(error)).ok()?;
+                Some((own, layers))
+            };
+            Ok(own.and_then(load))
+        })?;
+        let (own, layers) = base.unzip();
+        let since = own.as_ref().map(|it| it.header().extent()).unwrap_or_default();
+        let mut layers = layers.unwrap_or_default();
+        frame::write_value(&mut self.stream, &Request::Changes(since)).map_err(Peer)?;
+        let mut changes = FrameReader::new(&mut self.stream).map_err(Peer)?;
+        let image = layers
+            .read(&mut changes)
+            .and_then(|()| changes.finish())
+            .and_then(|()| layers.finish());
+        let image = image.map_err(Peer)?;
+        // Either side may be at fault, so the next fetch takes a whole image.
+        let distrust = |error: &_| own.iter().for_each(|it| it.note_damage(error));
+        header.check(self.progress.partition, &image).inspect_err(distrust).map_err(Peer)?;
+        Ok(image)
+    }
+
+    /// Writes the draft of the checkpoint, and copies the rest of the archive.
+    fn store(
+        &mut self,
+        header: Header,
+        image: CheckpointImage,
+    ) -> Result<(CheckpointFile, Checkpoint), Failure> {
+        let (checkpoints, applied) = (&self.partition_files.checkpoints, header.applied.clone());
+        let pacer = Pacer::new(self.control, BYTES_PER_SECOND);
+        let stored = self.while_copying(header.archive_end, || {
+            let mut draft = checkpoints.draft(Author::Peer, header, pacer)?;
+            image.clone().write_to(&mut draft.image)?;
+            Ok((draft.finish()?, Checkpoint { applied, ledger: image.into() }))
+        })?;
+        // The source only logs a connection that ends without this.
+        drop(frame::write_value(&mut self.stream, &Request::Close));
+        Ok(stored)
+    }
+
+    /// Does the work on another thread, while this one copies the archive.
+    fn while_copying<T: Send>(
+        &mut self,
+        to: ArchiveOffset,
+        work: impl FnOnce() -> io::Result<T> + Send,
+    ) -> Result<T, Failure> {
+        thread::scope(|scope| {
+            let worker = thread::Builder::new().name("store-image".into());
+            let worker = worker.spawn_scoped(scope, work).map_err(Disk)?;
+            let copied = self.copy_archive(to);
+            let result = join(worker).map_err(Disk)?;
+            copied.map(|()| result)
+        })
     }
 
     fn ask(&mut self, request: Request) -> io::Result<Offer> {
@@ -272,22 +339,6 @@ impl Fetch<'_> {
         }
         self.control.check()
     }
-
-    fn copy_checkpoint(&mut self, offer: Offer) -> Result<Stack, Failure> {
-        let unpaced = Pacer::new(self.control, u64::MAX);
-        let mut draft = self
-            .partition_files
-            .checkpoints
-            .draft(Author::Peer, offer.header, unpaced)
-            .map_err(Disk)?;
-        let mut image = FrameReader::new(&mut self.stream).map_err(Peer)?;
-        let mut step = vec![0; STEP_LEN];
-        while let len @ 1.. = image.read(&mut step).map_err(Peer)? {
-            draft.image.write_all(&step[..len]).map_err(Disk)?;
-            self.progress.advance(len);
-        }
-        draft.finish().map(Stack::from).map_err(Disk)
-    }
 }
 
 /// Tells the node how far a fetch has come, but not too often.
@@ -312,6 +363,12 @@ impl Progress<'_> {
             });
         }
     }
+}
+
+/// The place in the archive after which the rest takes as long to copy as so many loads of this checkpoint.
+fn leaving_time_to_load(offered: &Header, loads: u64) -> ArchiveOffset {
+    let len = offered.accounts.saturating_mul(loads * COPIED_PER_ACCOUNT);
+    ArchiveOffset(offered.archive_end.0.saturating_sub(len))
 }
 
 fn outdated() -> io::Error {

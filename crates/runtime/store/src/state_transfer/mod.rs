@@ -12,7 +12,7 @@ mod serve;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
-use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, Watermark};
+use ledger::{ArchiveBatch, ArchiveOffset, ImageExtent, PartitionId, Watermark};
 use replication::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -26,15 +26,16 @@ pub use fetch::fetch;
 pub use repair::repair;
 pub use serve::serve;
 
-/// A node fetches one partition at a time, so this is also the most that it takes in.
-const BYTES_PER_SECOND: u64 = 64_000_000;
+/// A node fetches one partition at a time, so this is also the most that it takes in. It is more than the link's
+/// budget, so that a site's other replicas keep up with the one that copies across the link.
+const BYTES_PER_SECOND: u64 = 80_000_000;
 
 #[derive(Deserialize, Serialize)]
 enum Request {
     /// Answered with an `Option<Offer>`.
     Offer(PartitionId),
-    /// Answered with an `Option<Offer>`, and then with that checkpoint's image.
-    Checkpoint(PartitionId),
+    /// Answered with an `Option<Offer>`. The source then loads that checkpoint, while it answers other requests.
+    Prepare(PartitionId),
     /// Answered with steps of whole records until `to` is reached or passed, or with an empty step
     /// where the source can go no further.
     Archive { partition: PartitionId, from: ArchiveOffset, to: ArchiveOffset },
@@ -50,6 +51,8 @@ enum Request {
     Run { partition: PartitionId, salt: u64, from: u64 },
     /// Answered with `Archive::check` of up to a step of bytes, whose fingerprints have differed.
     Check { partition: PartitionId, from: ArchiveOffset, to: ArchiveOffset },
+    /// Answered with the prepared checkpoint, as the changes since an earlier one.
+    Changes(ImageExtent),
 }
 
 /// Describes the source's archive and its index.

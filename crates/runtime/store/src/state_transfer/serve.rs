@@ -2,19 +2,29 @@
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::thread::{self, Scope};
 
-use ledger::ArchiveOffset;
+use ledger::{ArchiveOffset, CheckpointImage};
 
 use super::{BYTES_PER_SECOND, Holdings, Offer, Request};
 use crate::archive::Archive;
-use crate::checkpoint::{Header, Stack};
+use crate::checkpoint::Stack;
 use crate::control::Pacer;
 use crate::files::STEP_LEN;
 use crate::frame::{self, FrameWriter};
 use crate::offload::digest;
-use crate::partitions::Storage;
+use crate::partitions::{Storage, join};
 
-pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()> {
+pub fn serve(storage: &Storage, stream: impl Read + Write) -> io::Result<()> {
+    thread::scope(|scope| answer(storage, stream, scope))
+}
+
+fn answer<'a>(
+    storage: &Storage,
+    mut stream: impl Read + Write,
+    scope: &'a Scope<'a, '_>,
+) -> io::Result<()> {
+    let mut prepared = None;
     let mut pacer = Pacer::new(&storage.control, BYTES_PER_SECOND);
     let partition_files = |partition| {
         storage.get(partition).ok_or_else(|| io::Error::other("no such partition here"))
@@ -24,12 +34,23 @@ pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()>
             Request::Offer(partition) => {
                 send_offer(&mut stream, partition_files(partition)?.checkpoints.newest().as_ref())?;
             }
-            Request::Checkpoint(partition) => {
+            Request::Prepare(partition) => {
                 let newest = partition_files(partition)?.checkpoints.newest();
                 send_offer(&mut stream, newest.as_ref())?;
-                if let Some(newest) = newest {
-                    send_images(&mut stream, &newest, &mut pacer)?;
-                }
+                // A peer must not have several images in this node's memory at once.
+                prepared.take().map(join).transpose()?;
+                let load = |stack: Stack| {
+                    let loader = thread::Builder::new().name("store-serve".into());
+                    loader.spawn_scoped(scope, move || load(&stack))
+                };
+                prepared = newest.map(load).transpose()?;
+            }
+            Request::Changes(since) => {
+                let loader =
+                    prepared.take().ok_or_else(|| io::Error::other("no checkpoint is prepared"))?;
+                let mut sent = FrameWriter::compressing(Paced(&mut stream, &mut pacer))?;
+                join(loader)?.write_changes(since, &mut sent)?;
+                sent.finish()?;
             }
             Request::Archive { partition, from, to } => {
                 let archive = &partition_files(partition)?.archive;
@@ -72,26 +93,28 @@ fn is_proper(archive: &Archive, Range { start, end }: Range<ArchiveOffset>) -> b
     start <= end && end <= archive.confirmed() && end.0 - start.0 <= STEP_LEN as u64
 }
 
-/// The files' images are sent one after another, and make one file at the other end.
 fn send_offer(stream: &mut impl Write, newest: Option<&Stack>) -> io::Result<()> {
-    let offer = |stack: &Stack| {
-        let header = Header { since: ArchiveOffset(0), ..stack.header().clone() };
-        stack.len().map(|len| Offer { header, len })
-    };
+    let offer =
+        |stack: &Stack| stack.len().map(|len| Offer { header: stack.header().clone(), len });
     frame::write_value(stream, &newest.map(offer).transpose()?)
 }
 
-fn send_images(stream: &mut impl Write, checkpoint: &Stack, pacer: &mut Pacer) -> io::Result<()> {
-    let (mut sent, mut step) = (FrameWriter::new(stream)?, vec![0; STEP_LEN]);
-    for file in checkpoint.files() {
-        let note_damage = |error: &io::Error| file.note_damage(error);
-        let mut images = file.images().inspect_err(note_damage)?;
-        while let len @ 1.. = images.read(&mut step).inspect_err(note_damage)? {
-            sent.write_all(&step[..len])?;
-            pacer.spend(len)?;
-        }
+/// Most accounts are in several of the stack's increments, so only the image gives each changed one once.
+fn load(checkpoint: &Stack) -> io::Result<CheckpointImage> {
+    checkpoint.image().inspect_err(|error| checkpoint.note_damage(error))
+}
+
+struct Paced<'a, 'b, W>(W, &'a mut Pacer<'b>);
+
+impl<W: Write> Write for Paced<'_, '_, W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write_all(bytes)?;
+        self.1.spend(bytes.len()).map(|()| bytes.len())
     }
-    sent.finish().map(drop)
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
 }
 
 fn send_records(

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fs_err::File;
-use ledger::{ArchiveOffset, CheckpointImage, DamagedRecord, PartitionId, Proof};
+use ledger::{ArchiveOffset, CheckpointImage, DamagedRecord, ImageLayers, PartitionId, Proof};
 use service::{Damage, ReplicaCheck, StoredPart};
 
 use crate::Error;
@@ -194,7 +194,7 @@ impl<'a, 'b> Reader<'a, 'b> {
 
     /// Like a start, it passes over what is left of an older stack.
     fn read_checkpoint(&mut self) -> io::Result<Option<CheckpointImage>> {
-        let (mut image, mut below, mut goes_on) = (None, None::<Header>, true);
+        let (mut layers, mut below, mut goes_on) = (None, None::<Header>, true);
         for place in 0.. {
             let path = self.checkpoint_path(place);
             if !goes_on || !self.check.damage.is_empty() || !path.try_exists()? {
@@ -202,13 +202,15 @@ impl<'a, 'b> Reader<'a, 'b> {
             }
             self.read_checkpoint_file(place, File::open(path), |header, images| {
                 goes_on = below.replace(header.clone()).is_none_or(|below| header.follows(&below));
-                while goes_on && !images.is_at_end()? {
-                    image = Some(CheckpointImage::read_over(image.take(), images)?);
+                if goes_on {
+                    let mut read = layers.take().unwrap_or_default();
+                    checkpoint::read_layers(images, &mut read)?;
+                    layers = Some(read);
                 }
                 Ok(())
             })?;
         }
-        Ok(image)
+        layers.map(ImageLayers::finish).transpose()
     }
 
     fn read_checkpoint_file(

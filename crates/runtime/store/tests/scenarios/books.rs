@@ -23,6 +23,8 @@ pub struct Books {
     pub ledger: Partition,
     /// Whether IDs are plain counters, or are scrambled to look random.
     pub counting_ids: bool,
+    /// Whether new accounts get random overdraft limits, so that a checkpoint cannot compress them.
+    pub random_limits: bool,
     /// The other partitions, which take part in each epoch and are given nothing to do.
     others: Vec<Partition>,
     /// The last epoch's receipts, which the next epoch logs: this partition's, and then the others'.
@@ -37,7 +39,15 @@ impl Books {
         let others = PLACEMENT.all().filter(|&other| other != partition);
         let others = others.map(|other| Partition::new(other, PLACEMENT)).collect();
         let (receipts, accounts) = Default::default();
-        Self { ledger, counting_ids: false, others, receipts, accounts, ids_tried: 0 }
+        Self {
+            ledger,
+            counting_ids: false,
+            random_limits: false,
+            others,
+            receipts,
+            accounts,
+            ids_tried: 0,
+        }
     }
 
     pub fn open(&mut self, count: usize) -> ArchiveBatch {
@@ -45,10 +55,12 @@ impl Books {
         let numbers = (first..).map(|number| AccountId::try_from(number).unwrap());
         let ours = numbers.filter(|&account| PLACEMENT.of_account(account) == self.ledger.id());
         let opened: Vec<_> = ours.take(count).collect();
-        let (member, balance, limit) =
-            (1.try_into().unwrap(), Balance(1 << 40), 0.try_into().unwrap());
-        let openings =
-            opened.iter().map(|&account| Opening::new(account, member, balance, limit).unwrap());
+        let (member, balance) = (1.try_into().unwrap(), Balance(1 << 40));
+        let openings = opened.iter().map(|&account| {
+            let random = account.get().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 8;
+            let limit = if self.random_limits { random } else { 0 };
+            Opening::new(account, member, balance, limit.try_into().unwrap()).unwrap()
+        });
         self.execute(vec![Command::Open(CallRef(0), openings.collect(), Default::default())]);
         self.accounts.extend(opened);
         self.ledger.take_records().unwrap()

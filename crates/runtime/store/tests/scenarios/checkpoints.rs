@@ -6,11 +6,13 @@ use ledger::{CheckpointImage, Partition, PartitionId};
 use meridian_store::{Error, offline};
 use node::disk::{Job, Stored};
 use replication::Applied;
-use replication::disk::{Fallbacks, GroupWrite};
+use replication::disk::GroupWrite;
 
 use crate::books::Books;
 use crate::fetching::newcomer_at;
+use crate::fuzzing::framed;
 use crate::machine::{Machine, PARTITION, cut, entries, files_in, flip, len_of, open_books};
+use crate::unknown_formats::first_payload;
 
 fn checkpoint_index(stored: &Stored) -> Option<u64> {
     stored.checkpoints.first().map(|checkpoint| checkpoint.applied.index)
@@ -129,6 +131,7 @@ fn a_log_that_is_compacted_to_its_end_follows_on_from_the_checkpoint() {
 /// A founder whose checkpoint 20 is far larger than what a few transfers change.
 fn with_many_accounts() -> (Machine, Books) {
     let (machine, mut books) = (Machine::founder(&[PARTITION]), Books::new(PARTITION));
+    books.random_limits = true;
     machine.submit(Job::Archive(PARTITION, books.open(50_000).into()));
     machine.checkpoint(&books, 20);
     (machine, books)
@@ -150,7 +153,7 @@ fn is_same(one: &Partition, other: &Partition) -> bool {
 fn most_checkpoints_hold_only_changes_and_any_can_be_started_from_or_fetched() {
     let (mut machine, mut books) = with_many_accounts();
     let (mut peer, mut most_files) = (newcomer_at(&machine), 0);
-    for index in 21..50 {
+    for index in 21..60 {
         go_on(&machine, &mut books, index);
         let files = files_in(&machine.path("checkpoints"));
         assert!(files[1..].iter().all(|changes| len_of(changes) < len_of(&files[0]) / 10));
@@ -160,25 +163,46 @@ fn most_checkpoints_hold_only_changes_and_any_can_be_started_from_or_fetched() {
         assert!(is_same(&peer.fetch().unwrap().ledger, &books.ledger));
         assert!(is_same(&peer.restart().checkpoints[0].ledger, &books.ledger));
     }
-    assert!((5..15).contains(&most_files));
+    assert_eq!(most_files, 33);
 }
 
 #[test]
-fn checkpoints_in_a_hurry_put_the_whole_image_off_but_not_for_ever() {
+fn the_whole_image_is_put_off_but_not_for_ever() {
     let (mut machine, mut books) = with_many_accounts();
     let count = |machine: &Machine| files_in(&machine.path("checkpoints")).len();
-    (21..45).for_each(|index| go_on(&machine, &mut books, index));
-    assert_eq!(count(&machine), 25);
-    (45..60).for_each(|index| go_on(&machine, &mut books, index));
-    assert_eq!(count(&machine), 15);
+    (21..53).for_each(|index| go_on(&machine, &mut books, index));
+    assert_eq!(count(&machine), 33);
+    (53..60).for_each(|index| go_on(&machine, &mut books, index));
+    assert_eq!(count(&machine), 7);
     assert!(is_same(&newcomer_at(&machine).fetch().unwrap().ledger, &books.ledger));
     assert!(is_same(&machine.restart().checkpoints[0].ledger, &books.ledger));
-    machine.submit(Job::KeepFallbacks(Fallbacks { outage: 5, are_needed: true }.into()));
-    go_on(&machine, &mut books, 60);
-    assert_eq!(count(&machine), 16, "a site that returns is in a hurry from the start");
-    machine.restart();
-    go_on(&machine, &mut books, 61);
-    assert_eq!(count(&machine), 1, "the first checkpoint after a start is in no hurry");
+}
+
+#[test]
+fn a_replica_that_is_behind_is_sent_one_increment_over_its_own_checkpoint() {
+    let (source, mut books) = with_many_accounts();
+    let mut peer = newcomer_at(&source);
+    peer.fetch().unwrap();
+    // The source writes a whole image meanwhile, so it has no file that would continue the peer's.
+    for index in 21..60 {
+        source.settle(&mut books, 5);
+        source.checkpoint(&books, index);
+    }
+    peer.wire.take_count();
+    assert!(is_same(&peer.fetch().unwrap().ledger, &books.ledger));
+    assert!(peer.wire.take_count() < len_of(&peer.path("checkpoints/0")) / 5);
+    assert!(is_same(&peer.restart().checkpoints[0].ledger, &books.ledger));
+}
+
+#[test]
+fn a_replica_whose_own_checkpoint_has_rotted_fetches_a_whole_image() {
+    let (source, mut books) = with_many_accounts();
+    let mut peer = newcomer_at(&source);
+    peer.fetch().unwrap();
+    go_on(&source, &mut books, 21);
+    flip(&peer.path("checkpoints/0"), 1_000);
+    assert!(is_same(&peer.fetch().unwrap().ledger, &books.ledger));
+    assert!(is_same(&peer.restart().checkpoints[0].ledger, &books.ledger));
 }
 
 #[test]
@@ -257,22 +281,14 @@ fn a_node_with_a_corrupt_balance_in_memory_stops_and_keeps_the_checkpoint_before
 
 #[test]
 fn a_corrupt_balance_in_a_file_whose_checksums_are_valid_is_neither_fetched_nor_started_from() {
-    let (mut machine, _) = with_dormant_accounts();
+    let (mut machine, books) = with_dormant_accounts();
     let (path, peer) = (machine.path("checkpoints/0"), newcomer_at(&machine));
-    let mut bytes = fs::read(&path).unwrap();
-    corrupt_a_balance(&mut bytes);
-    let (mut at, mut checksum) = (4, 0);
-    while at < bytes.len() {
-        let len = u32::from_le_bytes(bytes[at..at + 4].try_into().unwrap()) as usize;
-        let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
-        hasher.update(&bytes[at..at + 4]);
-        hasher.update(&bytes[at + 8..at + 8 + len]);
-        checksum = hasher.finalize();
-        bytes[at + 4..at + 8].copy_from_slice(&checksum.to_le_bytes());
-        // An empty frame ends a stream, and the next begins with a tag.
-        (at, checksum) = if len == 0 { (at + 12, 0) } else { (at + 8 + len, checksum) };
-    }
-    fs::write(&path, bytes).unwrap();
+    let (mut bytes, mut image) = (fs::read(&path).unwrap(), Vec::new());
+    books.ledger.image().write_to(&mut image).unwrap();
+    corrupt_a_balance(&mut image);
+    bytes.truncate(framed(&first_payload(&bytes)).len());
+    fs::write(&path, [bytes, framed(&image)].concat()).unwrap();
+    offline::read(&machine.path("")).expect("the checksums are valid");
 
     assert!(peer.fetch().is_none() && !peer.path("checkpoints/0").exists());
     assert_eq!(checkpoint_index(&machine.restart()), None);

@@ -140,6 +140,7 @@ fn a_fetch_fails_from_a_peer_that_is_down_or_has_nothing_newer() {
 #[test]
 fn a_checkpoint_that_is_replaced_during_a_fetch_stays_whole_for_it() {
     let (source, (mut books, opened)) = (Machine::founder(&[PARTITION]), open_books());
+    books.random_limits = true;
     source.submit(Job::Archive(PARTITION, opened.into()));
     source.submit(Job::Archive(PARTITION, books.open(500_000).into()));
     source.checkpoint(&books, 10);

@@ -28,12 +28,16 @@ fn check_is_refused_and_kept(file: &str, change: impl Fn(&mut Vec<u8>)) {
 /// Changes the header and the image of a small checkpoint, and gives both new checksums.
 fn check_checkpoint(change: fn(&mut Vec<u8>, &mut Vec<u8>)) {
     check_is_refused_and_kept("checkpoints/0", |file| {
-        let payload = |stream: &[u8]| stream[12..][..length_at(stream, 4)].to_vec();
-        let mut header = payload(file);
-        let mut image = payload(&file[framed(&header).len()..]);
+        let mut header = first_payload(file);
+        let compressed = first_payload(&file[framed(&header).len()..]);
+        let mut image = zstd::decode_all(&compressed[..]).unwrap();
         change(&mut header, &mut image);
         *file = [framed(&header), framed(&image)].concat();
     });
+}
+
+pub fn first_payload(stream: &[u8]) -> Vec<u8> {
+    stream[12..][..length_at(stream, 4)].to_vec()
 }
 
 fn length_at(bytes: &[u8], at: usize) -> usize {

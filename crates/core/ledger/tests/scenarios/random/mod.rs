@@ -280,7 +280,7 @@ impl Cluster {
             }
             if let Some(image) = unstable.take_if(|it| it.epoch() <= replica.executor.stable()) {
                 let mut bytes = Vec::new();
-                image.write_changes(checkpoint.archive_end(), &mut bytes).unwrap();
+                image.write_changes(checkpoint.extent(), &mut bytes).unwrap();
                 *checkpoint =
                     CheckpointImage::read_over(Some(checkpoint.clone()), &mut &bytes[..]).unwrap();
             }
