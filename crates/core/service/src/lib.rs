@@ -42,7 +42,7 @@ pub use machines::MachineChange;
 pub use members::{AccountList, DeclineList, MemberCall, MemberReply, OwnRefusal};
 pub use model::Sealed;
 pub use notes::NoteClass;
-pub use operations::{Handling, Operation, OperationSpec, Permission, Restriction};
+pub use operations::{CallKind, Handling, Operation, OperationSpec, Permission, Restriction};
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResult};
 pub use roles::{Role, Roles};

@@ -8,7 +8,7 @@
 //! Which accounts a member may touch depends on the ledger, so the gateway decides that, with
 //! [`Caller::acts_for`].
 
-use model::{AdminAction, Change, Confirmation, ProposalStep};
+use model::{AdminAction, Change, Confirmation, FollowUp, ProposalStep};
 
 use crate::{Call, Caller, MemberCall, PaymentCall, ProposalCall};
 
@@ -135,6 +135,31 @@ pub enum Handling {
     LocalInTouch,
 }
 
+/// Each kind of call has its own room in a node and its own queues, so that a flood of one keeps no other out.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum CallKind {
+    Transfer,
+    Read,
+    /// A post or a void.
+    Ending,
+    LiveFeed,
+}
+
+impl CallKind {
+    pub const COUNT: usize = 4;
+
+    /// Whether it finishes work that the ledger has already taken on. If it is late, a hold expires, and the work for
+    /// that hold was wasted. So in an overload it is new work that must wait, or be refused.
+    pub fn is_urgent(self) -> bool {
+        matches!(self, Self::Ending | Self::LiveFeed)
+    }
+
+    /// Whether it counts against its member's limit on transfers, instead of the one on reads.
+    pub fn pays(self) -> bool {
+        matches!(self, Self::Transfer | Self::Ending)
+    }
+}
+
 impl Operation {
     pub fn spec(self) -> OperationSpec {
         use Handling::{AsRead, AsTransfer, Local, LocalInTouch};
@@ -209,6 +234,22 @@ impl Caller {
 }
 
 impl Call {
+    pub fn kind(&self) -> CallKind {
+        match self {
+            Self::Signed(signed) => signed.1.kind(),
+            Self::LiveFeed(_) => CallKind::LiveFeed,
+            Self::Payment(call)
+                if let PaymentCall::FollowUp(_, FollowUp::Post(_) | FollowUp::Void(_)) = **call =>
+            {
+                CallKind::Ending
+            }
+            _ if let Handling::AsTransfer(_) = self.operation().spec().handling => {
+                CallKind::Transfer
+            }
+            _ => CallKind::Read,
+        }
+    }
+
     pub fn operation(&self) -> Operation {
         match self {
             Self::Transfer(_) | Self::Batch(_) | Self::Chain(_) => Operation::Transfer,

@@ -148,6 +148,24 @@ fn the_api_is_told_to_refuse_only_the_calls_of_a_full_queue_and_only_while_it_is
 }
 
 #[test]
+fn a_member_whose_new_transfers_are_refused_still_has_its_posts_taken() {
+    let mut fixture = Fixture::with_calls(0, LEADER);
+    fixture.config.tuning.calls_max = 10;
+    let (member, pay) = (Caller::Member(7.try_into().unwrap()), Call::Transfer(transfer(1, 5)));
+    let post = service::PaymentCall::FollowUp(ledger::TransferId(2), ledger::FollowUp::Post(None));
+    let post = Call::from(post);
+    let is_refused = |Fixture { gateway, config, outbox }: &mut Fixture, call: &Call| {
+        gateway.call(CallId(0), member, call.clone(), Round::default, config, outbox);
+        outbox.effects.pop().is_some()
+    };
+    (0..10).for_each(|_| assert!(!is_refused(&mut fixture, &pay)));
+    fixture.run_until(fixture.config.tuning.queue_standing());
+    let full = fixture.gateway.full_queues(&fixture.config, fixture.outbox.now);
+    assert_eq!([&pay, &post].map(|call| full.refuse(member, call)), [true, false]);
+    assert_eq!([&pay, &post].map(|call| is_refused(&mut fixture, call)), [true, false]);
+}
+
+#[test]
 fn a_queue_becomes_full_although_the_nearest_replica_changes_on_every_tick() {
     let mut fixture = Fixture::with_calls(0, LEADER);
     let (member, pay) = (Caller::Member(7.try_into().unwrap()), Call::Transfer(transfer(1, 5)));

@@ -7,10 +7,9 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::PaymentStep;
-use service::{Call, Finality, PaymentCall, RETRY_AFTER, Reply, RetryReason, Sealed};
+use service::{Call, CallKind, Finality, PaymentCall, RETRY_AFTER, Reply, RetryReason, Sealed};
 use tokio::time::{Instant, sleep};
 
-use crate::admission::Kind;
 use crate::backend::Session;
 
 const CALLS_IN_FLIGHT: usize = 100;
@@ -25,11 +24,11 @@ pub(super) async fn answer(
         Vec::from_iter((0..replies.len()).filter(|&at| replies[at] == Reply::BatchStopped));
     let stored = async {
         let lookups = stopped.iter().map(|&at| Call::Lookup(transfers[at].payment.id)).collect();
-        let found = call_all(session, Kind::Read, lookups, last_start).await?;
+        let found = call_all(session, CallKind::Read, lookups, last_start).await?;
         let used = stopped.iter().zip(found).filter(|(_, it)| *it != Reply::UnknownTransfer);
         let used = Vec::from_iter(used.map(|(&at, _)| at));
         let replays = used.iter().map(|&at| PaymentCall::Begin(*transfers[at]).into()).collect();
-        Ok((used, call_all(session, Kind::Transfer, replays, last_start).await?))
+        Ok((used, call_all(session, CallKind::Transfer, replays, last_start).await?))
     };
     match stored.await {
         Ok((used, answers)) => used.into_iter().zip(answers).for_each(|(at, it)| replies[at] = it),
@@ -43,7 +42,7 @@ pub(super) async fn answer(
 /// Returns a reply other than `retry` for each call, or else the reason to give for all.
 async fn call_all(
     session: &Session,
-    kind: Kind,
+    kind: CallKind,
     calls: Vec<Call>,
     last_start: Instant,
 ) -> Result<Vec<Sealed<Reply>>, RetryReason> {

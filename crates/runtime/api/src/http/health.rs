@@ -9,12 +9,11 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use schemars::JsonSchema;
 use serde::Serialize;
-use service::{Call, DrainState, Reply, RetryReason};
+use service::{Call, CallKind, DrainState, Reply, RetryReason};
 use telemetry::Business;
 use wire::{Class, Problem};
 
 use super::{Caller, ErrorResponse, Shared, status};
-use crate::admission::Kind;
 use crate::duties::Duties;
 
 #[derive(JsonSchema, Serialize)]
@@ -64,7 +63,8 @@ pub(super) async fn metrics(
     session: Caller,
 ) -> Result<impl IntoResponse, ErrorResponse> {
     // The status is also given beyond the limit on reads, so a scrape is charged here.
-    let charged = session.prepay(Kind::Read, 1).ok_or(Problem::from(RetryReason::RateLimited))?;
+    let charged =
+        session.prepay(CallKind::Read, 1).ok_or(Problem::from(RetryReason::RateLimited))?;
     let status = match status(axum::Extension(charged)).await {
         Err(refusal) if refusal.class == Class::RateLimited => return Err(refusal.into()),
         status => status.ok(),
