@@ -9,9 +9,9 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use model::encoding::{Checksum, Sink};
+use model::encoding::{Checksum, Sink, Words};
 use model::{AccountId, Amount, MemberId, Payment, Timestamp};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::books::checked_table::CheckedTable;
 use crate::books::expiries::{Expiries, HoldKey};
@@ -20,6 +20,7 @@ use crate::{Books, Divergence};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Holds {
+    #[serde(serialize_with = "store", deserialize_with = "load")]
     open: SharedRows<HoldKey, Hold>,
     /// The sums of the members that have holds.
     members: BTreeMap<MemberId, MemberHolds>,
@@ -39,15 +40,35 @@ impl Hold {
         self.check == Self::check_of(key, &self.payment, self.payer)
     }
 
-    /// The checksum of the three's derived encoding, which checkpoints store.
-    fn check_of((expires, id): HoldKey, payment: &Payment, payer: MemberId) -> u64 {
-        let mut checksum = Checksum::default();
-        checksum.number(expires.0);
-        checksum.id(id.0);
-        payment.write(&mut checksum);
-        checksum.number(payer.get().into());
-        checksum.0
+    #[inline]
+    fn check_of(key: HoldKey, payment: &Payment, payer: MemberId) -> u64 {
+        Words::of(|words| Self::write(key, payment, payer, words))
     }
+
+    /// Changes the check value into the one that checkpoints store, or back. That is the checksum of the three's
+    /// derived encoding, which is slower. A hold that does not fit the one does not fit the other.
+    fn with_other_check(self, key: HoldKey) -> Self {
+        let mut stored = Checksum::default();
+        Self::write(key, &self.payment, self.payer, &mut stored);
+        Self { check: self.check ^ stored.0 ^ Self::check_of(key, &self.payment, self.payer), ..self }
+    }
+
+    #[inline(always)]
+    fn write((expires, id): HoldKey, payment: &Payment, payer: MemberId, sink: &mut impl Sink) {
+        sink.number(expires.0);
+        sink.id(id.0);
+        payment.write(sink);
+        sink.number(payer.get().into());
+    }
+}
+
+fn store<S: Serializer>(holds: &SharedRows<HoldKey, Hold>, to: S) -> Result<S::Ok, S::Error> {
+    to.collect_map(holds.sorted().map(|(key, hold)| (key, hold.with_other_check(key))))
+}
+
+fn load<'de, D: Deserializer<'de>>(from: D) -> Result<SharedRows<HoldKey, Hold>, D::Error> {
+    let holds = Vec::<(HoldKey, Hold)>::deserialize(from)?.into_iter();
+    Ok(holds.map(|(key, hold)| (key, hold.with_other_check(key))).collect())
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
@@ -292,8 +313,14 @@ mod tests {
 
     #[test]
     fn a_hold_has_the_check_value_that_earlier_releases_stored() {
-        let (held, payer) = (payment(500), 300.try_into().unwrap());
-        assert_eq!(Hold::check_of(KEY, &held, payer), Checksum::of(&(KEY, held, payer)));
+        let (held, payer) = (payment(500), MemberId::try_from(300).unwrap());
+        let mut holds = Holds::default();
+        holds.replace_open([(KEY.0, held, payer)]);
+        let check = Checksum::of(&(KEY, held, payer)).to_le_bytes();
+        let stored = postcard::to_stdvec(&(vec![(KEY, held, payer, check)], [0_u8; 2])).unwrap();
+        assert_eq!(postcard::to_stdvec(&holds).unwrap(), stored);
+        let loaded: Holds = postcard::from_bytes(&stored).unwrap();
+        assert!(loaded.open.sorted().map(|(key, hold)| hold.is_intact(key)).eq([true]));
     }
 
     #[test]

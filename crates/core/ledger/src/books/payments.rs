@@ -1,7 +1,7 @@
 //! The state that [`Rules::PAYMENTS`] add to the books, with the latest decisions of steps.
 
-use model::encoding::Words;
-use model::{ArchiveOffset, CutoffNumber, CutoffTotals, Rules, Sealed, StepKey};
+use model::encoding::{Checksum, Words};
+use model::{ArchiveOffset, CutoffNumber, CutoffTotals, Rules, Sealed, StepDecision, StepKey};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ use crate::books::holds::Holds;
 use crate::books::quotas::Quotas;
 use crate::books::skip_links::Ladders;
 use crate::books::totals::RunningTotals;
-use crate::{Books, Epoch, RecentStep};
+use crate::{Books, CallRef, Epoch, RecentStep};
 
 /// For each decision of its dedup window, a partition has this many slots for holds, and as many for
 /// members' blocks. That makes 2^19, and a test that shrinks the window reaches these bounds too.
@@ -44,10 +44,14 @@ impl Remembered for RecentStep {
     }
 
     fn check_value(&self) -> u64 {
-        let mut words = Words::default();
-        self.decision.write(&mut words);
-        words.0.with(self.origin.is_some().into()).with(self.origin.map_or(0, |call| call.0)).0
+        check_value_of_step(&self.decision, self.origin)
     }
+}
+
+#[inline]
+pub(crate) fn check_value_of_step(decision: &StepDecision, origin: Option<CallRef>) -> u64 {
+    let sum = Checksum(Words::of(|words| decision.write(words)));
+    sum.with(origin.is_some().into()).with(origin.map_or(0, |call| call.0)).0
 }
 
 impl Payments {

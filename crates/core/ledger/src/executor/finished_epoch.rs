@@ -47,7 +47,7 @@ impl ReceiptPacking {
 }
 
 impl FinishedEpoch {
-    /// `consumed` is the checksum of the messages, as it went into the digest.
+    /// `consumed` is the sum of the checksums that the messages had when they were used.
     pub fn new(
         (partition, epoch): (PartitionId, Epoch),
         checksums: EpochChecksums,

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use model::{PartitionId, Timestamp};
+use model::{PartitionId, Rules, Timestamp};
 
 use crate::epoch::Phase;
 use crate::messages::consumed::Consumed;
@@ -73,9 +73,9 @@ impl Received {
     }
 
     /// The sum of the checksums of the foreign messages.
-    pub fn checksum(&self, me: PartitionId, epoch: Epoch) -> u64 {
+    pub fn checksum(&self, rules: Rules, me: PartitionId, epoch: Epoch) -> u64 {
         self.foreign(me).fold(0, |sum, (sender, body)| {
-            sum.wrapping_add(body.checksum(sender, me, Step::of(epoch, body.phase())))
+            sum.wrapping_add(body.checksum_by(rules, sender, me, Step::of(epoch, body.phase())))
         })
     }
 }
@@ -193,12 +193,12 @@ impl Outbox {
 
     /// The sum of the checksums of what partition `me` has sent to the others in this epoch, and of the
     /// times in all its messages.
-    pub fn checksum(&self, me: PartitionId, epoch: Epoch) -> u64 {
+    pub fn checksum(&self, rules: Rules, me: PartitionId, epoch: Epoch) -> u64 {
         let mut sum = 0_u64;
         for step in Phase::ALL.map(|phase| Step::of(epoch, phase)) {
             let messages = &self.steps[(step.0 - self.first.0) as usize];
             for (receiver, PassMessage { body, time }) in (0..).map(PartitionId).zip(messages) {
-                let checksum = if receiver == me { 0 } else { body.checksum(me, receiver, step) };
+                let checksum = if receiver == me { 0 } else { body.checksum_by(rules, me, receiver, step) };
                 sum = sum.wrapping_add(checksum).wrapping_add(time.0);
             }
         }

@@ -22,7 +22,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use model::encoding::Checksum;
-use model::{PartitionId, Timestamp};
+use model::{PartitionId, Rules, Timestamp};
 
 use crate::answers::BindingAnswers;
 use crate::books::account_table::{Alarm, RowNumber};
@@ -357,7 +357,7 @@ impl Executor {
         sealed.check()?;
         let entry = sealed.entry;
         let (epoch, partition, votes) = (entry.epoch, &mut self.partition, received.votes());
-        let weight = weight + credit_rows.len();
+        let (weight, rules) = (weight + credit_rows.len(), partition.rules());
 
         partition.books.finish(&received.requests(), &credit_rows, &received.verdicts())?;
         partition.books.explain_finished(&received.requests(), &received.verdicts());
@@ -377,8 +377,8 @@ impl Executor {
             self.stable = self.stable.max(stable);
             self.outbox.forget_through(self.stable);
         }
-        let (me, sent) = (partition.id(), self.outbox.checksum(partition.id(), epoch));
-        let consumed = received.checksum(me, epoch);
+        let (me, sent) = (partition.id(), self.outbox.checksum(rules, partition.id(), epoch));
+        let consumed = received.checksum(rules, me, epoch);
         let traffic = sent.wrapping_sub(consumed).wrapping_sub(received.times.sum);
         let checksums = EpochChecksums { digest: partition.end_epoch(Checksum(traffic)), traffic };
 
@@ -386,6 +386,7 @@ impl Executor {
             Some(receipt) if receipt.checksums == checksums => {}
             Some(_) => return Err(Divergence::Receipt(epoch)),
             None => {
+                let consumed = received.checksum(Rules::NEWEST, me, epoch);
                 let finished = FinishedEpoch::new((me, epoch), checksums, received, consumed);
                 self.unreceipted.push_back(finished);
             }

@@ -1,9 +1,9 @@
 //! A committed entry, with the checksum that it had when it was decoded.
 
-use model::Transfer;
+use model::check_value_of;
 use model::encoding::Checksum;
 
-use crate::{Command, Divergence, Entry, Request};
+use crate::{Command, Divergence, Entry};
 
 #[derive(Debug)]
 pub(super) struct SealedEntry {
@@ -21,20 +21,17 @@ impl SealedEntry {
     }
 }
 
-/// Its receipts have checksums of their own. A plain transfer is not encoded, which would take longer.
+/// Its receipts have checksums of their own.
 fn checksum_of(Entry { time, commands, .. }: &Entry) -> u64 {
     let with = |sum: Checksum, command: &Command| {
-        let (kind, request) = match command {
-            Command::Transfer(request) => (0, request),
-            Command::Chained(request) => (1, request),
-            other => return sum.with(Checksum::of(other)),
+        let (kind, check_value) = match command {
+            Command::Transfer(request) => (0, request.check_value()),
+            Command::Chained(request) => (1, request.check_value()),
+            Command::Step(request) => (2, request.check_value()),
+            Command::ChainedStep(request) => (3, request.check_value()),
+            other => (4, check_value_of(other)),
         };
-        let Request { transfer: Transfer { id, debit, credit, amount, .. }, origin, absent_below } =
-            *request;
-        let (low, high) = (id.0 as u64, (id.0 >> 64) as u64);
-        let words =
-            [kind, low, high, debit.get(), credit.get(), amount.get(), origin.0, absent_below.0];
-        words.into_iter().fold(sum, Checksum::with)
+        sum.with(check_value.wrapping_add(kind))
     };
     commands.iter().fold(Checksum(time.0), with).0
 }

@@ -10,17 +10,19 @@
 //! |---|---|
 //! | `steps`, `admin` | What the messages carry for payments, and for admin operations |
 //! | `shared` | How replicas on one node share a message |
+//! | `checksums` | What shows that a message has changed |
 //! | `receipt` | How a replica replays its log alone, and how a wrong result is caught |
 //! | `consumed`, `codec` | How a receipt packs its messages |
 
 pub(crate) mod admin;
+mod checksums;
 pub(crate) mod codec;
 pub(crate) mod consumed;
 pub(crate) mod receipt;
 pub(crate) mod shared;
 pub(crate) mod steps;
 
-use model::encoding::{Checksum, encode};
+use model::encoding::Checksum;
 use model::{DeclineReason, MemberId, Outcome, PartitionId, PaymentKind, Timestamp, Transfer};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -265,17 +267,6 @@ impl Body {
             }
             _ => false,
         }
-    }
-
-    /// A checksum of the message and of its place in the exchange.
-    ///
-    /// Every replica must compute the same value, so it is part of the log's format.
-    pub fn checksum(&self, from: PartitionId, to: PartitionId, step: Step) -> u64 {
-        let mut checksum = Checksum(step.0).with(u64::from(from.0) << 16 | u64::from(to.0));
-        let Some((requests, steps)) = self.as_wide_requests() else { return checksum.after(self) };
-        encode(&(Self::WIDE_REQUESTS, requests), &mut checksum);
-        steps.write(&mut checksum);
-        checksum.0
     }
 
     /// The first byte of an `Encoded::WideRequests`.

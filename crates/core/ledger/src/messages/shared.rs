@@ -9,7 +9,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use model::PartitionId;
+use model::{PartitionId, Rules};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Step;
@@ -39,13 +39,22 @@ impl SharedBody {
         known.load(Ordering::Relaxed)
     }
 
+    /// What an epoch's digest covers of it, under the rules by which that epoch is executed.
+    pub fn checksum_by(&self, rules: Rules, from: PartitionId, to: PartitionId, step: Step) -> u64 {
+        match self {
+            Self::Full(_) if rules < Rules::V9 => self.checksum_before_rules_9(from, to, step),
+            _ => self.checksum(from, to, step),
+        }
+    }
+
     /// Whether the body still has that checksum. One that has had none gets it now.
     pub fn is_intact(&self, from: PartitionId, to: PartitionId, step: Step) -> bool {
         let Self::Full(shared) = self else { return true };
         let (body, known) = &**shared;
         let checksum = body.checksum(from, to, step);
-        let first = known.compare_exchange(0, checksum, Ordering::Relaxed, Ordering::Relaxed);
-        first.err().is_none_or(|known| known == checksum)
+        // An exchange is slow even if it fails.
+        known.load(Ordering::Relaxed) == checksum
+            || known.compare_exchange(0, checksum, Ordering::Relaxed, Ordering::Relaxed).is_ok()
     }
 
     /// What a bit that flips in memory would leave: another body, with this one's checksum.

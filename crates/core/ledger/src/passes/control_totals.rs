@@ -9,10 +9,11 @@
 use model::{Change, Decision, Outcome, StepDecision, StepOutcome};
 
 use crate::books::dedup_window::Remembered;
+use crate::books::payments::check_value_of_step;
 use crate::messages::{Requests, Verdicts};
 use crate::passes::transfers::Route;
 use crate::{
-    Books, DecisionNotice, Divergence, Entry, Event, PaymentRequest, RecentStep, Request,
+    Books, DecisionNotice, Divergence, Entry, Event, PaymentRequest, Request,
     StepRequest,
 };
 
@@ -93,7 +94,7 @@ impl Books {
         }
         Some(outcome.map_or(0, |outcome| {
             let decision = StepDecision { step, outcome, time: self.time() };
-            RecentStep { decision, origin: Some(origin) }.check_value()
+            check_value_of_step(&decision, Some(origin))
         }))
     }
 
@@ -132,7 +133,7 @@ fn check_value_of_answer(event: &Event) -> u64 {
             DecisionNotice { decision, origin: Some(call) }.check_value()
         }
         Event::StepDecided(call, ref decision) => {
-            RecentStep { decision: **decision, origin: Some(call) }.check_value()
+            check_value_of_step(decision, Some(call))
         }
         _ => 0,
     }

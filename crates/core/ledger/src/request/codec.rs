@@ -1,12 +1,32 @@
-//! A fast form of the derived encoding of a step's request.
+//! A fast form of the derived encoding of a step's request, and the check values of requests.
 
-use model::encoding::{Decoder, Sink};
-use model::{ArchiveOffset, PaymentStep, StepDigest, Timestamp};
+use model::encoding::{Checksum, Decoder, Sink, Words};
+use model::{ArchiveOffset, PaymentStep, StepDigest, Timestamp, Transfer};
 
-use crate::{Basis, CallRef, StepRequest};
+use crate::{Basis, CallRef, Request, StepRequest};
+
+#[inline(always)]
+pub(crate) fn check_value_of_transfer(transfer: &Transfer) -> u64 {
+    let Transfer { id, debit, credit, amount, .. } = *transfer;
+    let words = [id.0 as u64, (id.0 >> 64) as u64, debit.get(), credit.get(), amount.get()];
+    words.into_iter().fold(Checksum::default(), Checksum::with).0
+}
+
+impl Request {
+    #[inline(always)]
+    pub(crate) fn check_value(&self) -> u64 {
+        let Self { transfer, origin, absent_below } = self;
+        Checksum(check_value_of_transfer(transfer)).with(origin.0).with(absent_below.0).0
+    }
+}
 
 impl StepRequest {
     #[inline]
+    pub(crate) fn check_value(&self) -> u64 {
+        Words::of(|words| self.write(words))
+    }
+
+    #[inline(always)]
     pub(crate) fn write(&self, sink: &mut impl Sink) {
         let Self { step, origin, absent_below, basis } = self;
         step.write(sink);

@@ -38,6 +38,8 @@ impl Sink for Checksum {
 
     #[inline]
     fn word(&mut self, word: u64, len: usize) {
-        *self = self.with(word.swap_bytes() >> (64 - 8 * len));
+        if len > 0 {
+            *self = self.with(word.swap_bytes() >> (64 - 8 * len));
+        }
     }
 }

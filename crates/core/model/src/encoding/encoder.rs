@@ -9,7 +9,7 @@ use serde::{Serialize, ser};
 pub trait Sink {
     fn byte(&mut self, byte: u8);
 
-    /// Takes the lowest `len` bytes of `word`, at most eight, and the lowest first. The others are zero.
+    /// Takes the lowest `len` bytes of `word`, from none to eight, and the lowest first. The others are zero.
     fn word(&mut self, word: u64, len: usize);
 
     /// Takes a number in postcard's form, of seven bits a byte.
@@ -121,6 +121,12 @@ impl<S: Sink> Encoder<'_, S> {
         Ok(())
     }
 
+    #[inline]
+    fn fixed(&mut self, word: u64) -> Written {
+        self.0.fixed(word);
+        Ok(())
+    }
+
     fn wide_number(&mut self, mut number: u128) -> Written {
         while number >> 56 != 0 {
             self.0.word(spread(number as u64) | MORE, 8);
@@ -165,7 +171,7 @@ impl<S: Sink> ser::Serializer for &mut Encoder<'_, S> {
         serialize_i64(it: i64) -> () = self.number((it << 1 ^ it >> 63).cast_unsigned());
         serialize_i128(it: i128) -> () = self.wide_number((it << 1 ^ it >> 127).cast_unsigned());
         serialize_f32(it: f32) -> () = it.to_le_bytes().serialize(self);
-        serialize_f64(it: f64) -> () = it.to_le_bytes().serialize(self);
+        serialize_f64(it: f64) -> () = self.fixed(it.to_bits());
         serialize_char(it: char) -> () = self.serialize_str(it.encode_utf8(&mut [0; 4]));
         serialize_str(it: &str) -> () = self.serialize_bytes(it.as_bytes());
         serialize_bytes(it: &[u8]) -> () = self.number(it.len() as u64).map(|()| self.0.bytes(it));

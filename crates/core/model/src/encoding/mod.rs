@@ -125,17 +125,27 @@ impl<'a> Decoder<'a> {
     }
 }
 
-/// A check value of all that is encoded of a value of any size. It is never stored.
+/// A check value of all that is encoded of a value of any size. It is never stored, but nodes compare it, so
+/// it is part of their protocol.
 #[inline]
 pub fn check_value_of(value: &(impl Serialize + ?Sized)) -> u64 {
-    let mut words = Words::default();
-    encode(value, &mut words);
-    words.0.0
+    Words::of(|words| encode(value, words))
 }
 
 /// Takes each number whole, so a flipped bit changes one word, and with it always the result.
 #[derive(Default)]
 pub struct Words(pub Checksum);
+
+impl Words {
+    /// The check value of what `write` gives it. Those of a list's items do not depend on each other, so the
+    /// processor computes several at once.
+    #[inline(always)]
+    pub fn of(write: impl FnOnce(&mut Self)) -> u64 {
+        let mut words = Self::default();
+        write(&mut words);
+        words.0.0
+    }
+}
 
 impl Sink for Words {
     #[inline(always)]

@@ -35,15 +35,6 @@ impl Payment {
     }
 }
 
-impl Reference {
-    #[inline(always)]
-    fn write(&self, sink: &mut impl Sink) {
-        let text = self.as_bytes();
-        sink.byte(text.len() as u8);
-        sink.bytes(text);
-    }
-}
-
 impl PaymentStep {
     /// The CRC of its encoding.
     pub fn crc(&self) -> u32 {

@@ -8,6 +8,7 @@ use std::{fmt, str};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::encoding::Sink;
 use crate::{AccountId, Amount, Timestamp};
 
 /// Why a step is invalid. Unlike a decline, this is not stored, and it uses nothing up.
@@ -118,9 +119,20 @@ impl Reference {
         Text::new(text).map(Self)
     }
 
+    /// Writes what its `Serialize` would. It always takes five words, since a loop over the length would end
+    /// in a mispredicted branch.
     #[inline(always)]
-    pub(crate) fn as_bytes(&self) -> &[u8] {
-        self.0.as_bytes()
+    pub(crate) fn write(&self, sink: &mut impl Sink) {
+        let Text { len, bytes } = &self.0;
+        let word_at = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("it fits"));
+        let words = [word_at(0), word_at(8), word_at(16), word_at(24), word_at(27) >> 40];
+        // A record with other text could not be read again.
+        let is_ascii = words.iter().fold(0, |all, word| all | word).to_le_bytes().is_ascii();
+        assert!(is_ascii && usize::from(*len) <= bytes.len(), "the text is ASCII");
+        sink.byte(*len);
+        for (place, word) in words.into_iter().enumerate() {
+            sink.word(word, usize::from(*len).saturating_sub(8 * place).min(8));
+        }
     }
 
     pub fn get(&self) -> Option<&str> {
