@@ -93,6 +93,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1260 Live feeds are pushed from the records that go to the archive](decisions/1260-live-feeds-are-pushed.md)
 - [301 A post is as fast as its hold, and both cost less](decisions/301-a-post-as-fast-as-its-hold.md)
 - [1220 Holds lie in flat tables, and each pass prefetches them](decisions/1220-flat-tables-for-holds.md)
+- [1221 Requests are hashed a word at a time, placed once, and decided by one rule](decisions/1221-quick-checksums-and-one-debit-rule.md)
 - [355 A hold reserves room in the accounts that it will credit](decisions/355-holds-reserve-room.md)
 - [357 A node leaves its clock's jumps out, and sites that disagree give the earlier time](decisions/357-which-clocks-to-believe.md)
 - [410 A message between machines needs two senders](decisions/410-two-machines-vouch-for-a-message.md)

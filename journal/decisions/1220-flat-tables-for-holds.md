@@ -24,8 +24,9 @@ Checkpoints sort the rows, on their own thread, and have the same bytes as befor
 
 | Change | A hold and its post, µs | A plain transfer, µs |
 |---|---|---|
-| Flat tables | 32.4 → 19.8 | 4.0 → 4.2 |
-| Prefetching them, with the processor's instruction in place of loads | 20.3 → 18.2 | 3.9 → 3.8 |
+| Flat tables, built without link-time optimisation | 32.4 → 19.8 | 4.0 → 4.2 |
+| Prefetching them, with the processor's instruction in place of loads; built likewise | 20.3 → 18.2 | 3.9 → 3.8 |
+| **Both, built as the release is** | **24.6 → 12.6** | **2.54 → 2.39** |
 
 With 500,000 holds, taking a partition's image took 0.6 to 1.0 ms. The slowest of the next 100 epochs took 11.7 ms, where the mean was 8.4. Writing an image took 255 ms, on another thread.
 

@@ -497,12 +497,15 @@ impl AccountTable {
     /// cache.
     pub fn find_all(&self, ids: impl Iterator<Item = AccountId>) -> Vec<Option<RowNumber>> {
         let mut numbers = Vec::with_capacity(ids.size_hint().1.unwrap_or(LOOKUPS_TOGETHER));
-        self.prefetch_in_groups(ids, |id, guess| {
-            // A row with the right ID proves the guess, and is itself checked when it is used.
-            let proven = guess.filter(|&it| self.unchecked_row(it).id == id);
-            numbers.push(proven.or_else(|| self.find(id)));
-        });
+        self.prefetch_in_groups(ids, |id, guess| numbers.push(self.confirm(guess, id)));
         numbers
+    }
+
+    /// Finds the account, without a search if the guess is right. A row with the right ID proves that, and is
+    /// itself checked when it is used.
+    #[inline]
+    pub fn confirm(&self, guess: Option<RowNumber>, id: AccountId) -> Option<RowNumber> {
+        guess.filter(|&number| self.unchecked_row(number).id == id).or_else(|| self.find(id))
     }
 
     /// Brings any number of accounts into the CPU's cache, and calls `then` with each, and with its

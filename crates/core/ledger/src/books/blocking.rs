@@ -19,6 +19,7 @@ use model::{Account, AccountId, AccountStatus, MemberId, Rules};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
+use crate::books::account_table::Row;
 use crate::{Books, Intent, OwnBlock, OwnChange, Told};
 
 /// The accounts that their members have ever blocked.
@@ -79,13 +80,17 @@ impl Books {
 
     /// The account as it would be if its member had not blocked it.
     pub(crate) fn without_own_block(&self, id: AccountId) -> Option<Account> {
-        let (mut row, blocks) = (*self.accounts.get(id)?, &self.state.payments.blocks.accounts);
+        self.accounts.get(id).map(|row| self.row_without_own_block(row))
+    }
+
+    pub(crate) fn row_without_own_block(&self, row: &Row) -> Account {
+        let (mut row, blocks) = (*row, &self.state.payments.blocks.accounts);
         if row.status == AccountStatus::Blocked
-            && blocks.get(&id).is_some_and(|it| it.holds() && !it.is_operators_too)
+            && blocks.get(&row.id).is_some_and(|it| it.holds() && !it.is_operators_too)
         {
             row.status = AccountStatus::Open;
         }
-        Some(row.account(&self.state.suspended))
+        row.account(&self.state.suspended)
     }
 
     fn why_not_own(&self, account: AccountId) -> OwnChange {

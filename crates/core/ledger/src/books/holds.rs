@@ -16,14 +16,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::books::checked_table::CheckedTable;
 use crate::books::expiries::{Expiries, HoldKey};
 use crate::books::shared_rows::{RowIndex, SharedRows};
+use crate::positions::by_member::ByMember;
 use crate::{Books, Divergence};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Holds {
     #[serde(serialize_with = "store", deserialize_with = "load")]
     open: SharedRows<HoldKey, Hold>,
-    /// The sums of the members that have holds.
-    members: BTreeMap<MemberId, MemberHolds>,
+    members: MemberSums,
     slots: usize,
 }
 
@@ -50,7 +50,10 @@ impl Hold {
     fn with_other_check(self, key: HoldKey) -> Self {
         let mut stored = Checksum::default();
         Self::write(key, &self.payment, self.payer, &mut stored);
-        Self { check: self.check ^ stored.0 ^ Self::check_of(key, &self.payment, self.payer), ..self }
+        Self {
+            check: self.check ^ stored.0 ^ Self::check_of(key, &self.payment, self.payer),
+            ..self
+        }
     }
 
     #[inline(always)]
@@ -77,6 +80,34 @@ struct MemberHolds {
     held: i128,
 }
 
+/// A member's entry stays when its last hold ends. Only those with holds are stored, in their order.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(from = "SortedSums", into = "SortedSums")]
+struct MemberSums(ByMember<MemberHolds>);
+
+type SortedSums = BTreeMap<MemberId, MemberHolds>;
+
+impl MemberSums {
+    fn sorted(&self) -> SortedSums {
+        let with_holds = self.0.iter().filter(|(_, sums)| **sums != MemberHolds::default());
+        with_holds.map(|(&member, &sums)| (member, sums)).collect()
+    }
+}
+
+impl From<MemberSums> for SortedSums {
+    fn from(sums: MemberSums) -> Self {
+        sums.sorted()
+    }
+}
+
+impl From<SortedSums> for MemberSums {
+    fn from(sorted: SortedSums) -> Self {
+        let mut all = ByMember::default();
+        sorted.into_iter().for_each(|(member, sums)| *all.of(member) = sums);
+        Self(all)
+    }
+}
+
 impl MemberHolds {
     fn add(&mut self, payment: &Payment) {
         self.count += 1;
@@ -92,12 +123,13 @@ impl Holds {
     /// A member may have only as many holds as there are free slots. Otherwise one could take them all,
     /// for a week.
     pub fn has_slot_for(&self, member: MemberId) -> bool {
-        self.members.get(&member).map_or(0, |it| it.count) + self.open.len() < self.slots
+        self.members.0.get(&member).map_or(0, |it| it.count) + self.open.len() < self.slots
     }
 
     /// How many holds the members' sums count, and their total.
     pub fn totals(&self) -> (usize, i128) {
         self.members
+            .0
             .values()
             .fold((0, 0), |(count, held), sums| (count + sums.count, held + sums.held))
     }
@@ -115,11 +147,11 @@ impl Holds {
     }
 
     pub fn payers(&self) -> impl Iterator<Item = MemberId> {
-        self.members.keys().copied()
+        self.members.sorted().into_keys()
     }
 
     pub fn held_by(&self, member: MemberId) -> i128 {
-        self.members.get(&member).map_or(0, |it| it.held)
+        self.members.0.get(&member).map_or(0, |it| it.held)
     }
 
     /// It sorts the holds by their keys, so no pass may call it.
@@ -145,7 +177,7 @@ impl Holds {
             members.entry(hold.payer).or_default().add(&hold.payment);
             hold.is_intact(key)
         });
-        are_intact && members == self.members
+        are_intact && members == self.members.sorted()
     }
 }
 
@@ -250,7 +282,7 @@ impl Books {
         let HoldIndex { rows, expiries, funds } = &mut self.hold_index;
         let hold = Hold { check: Hold::check_of(key, payment, payer), payment: *payment, payer };
         expiries.insert(rows.insert(open, key, hold), key);
-        members.entry(payer).or_default().add(payment);
+        members.0.of(payer).add(payment);
         funds.add(payment.debit, payment.legs.total());
     }
 
@@ -260,12 +292,9 @@ impl Books {
         let HoldIndex { rows, expiries, funds } = &mut self.hold_index;
         let removed = rows.remove(open, key).filter(|(_, hold)| hold.is_intact(key));
         let (place, Hold { payment, payer, .. }) = removed.ok_or(Divergence::CheckValue)?;
-        let (sums, total) = (members.get_mut(payer), payment.legs.total());
-        let sums = sums.ok_or(Divergence::CheckValue)?;
-        *sums = MemberHolds { count: sums.count - 1, held: sums.held - total.wide() };
-        if sums.count == 0 {
-            members.remove(payer);
-        }
+        let (sums, total) = (members.0.of(*payer), payment.legs.total());
+        sums.count = sums.count.checked_sub(1).ok_or(Divergence::CheckValue)?;
+        sums.held -= total.wide();
         expiries.remove(place);
         funds.subtract(payment.debit, total);
         Ok(payment)

@@ -13,6 +13,7 @@
 //! | `feeds`, `declines`, `skip_links`, `runs_by_account`, `first_openings` | What leads a query to those records |
 //! | `totals` | The members' turnover since the last cut-off |
 //! | `mandates` | Which commands of the running epoch are an operator's |
+//! | `invariants` | What must hold between two epochs, for the simulator to test |
 //! | `cache`, `work` | Prefetching, and counting what the tables visit |
 
 mod account_index;
@@ -30,6 +31,7 @@ pub(crate) mod feeds;
 pub(crate) mod first_openings;
 pub(crate) mod holds;
 pub(crate) mod incoming;
+mod invariants;
 pub(crate) mod mandates;
 pub(crate) mod new_records;
 pub(crate) mod pause;

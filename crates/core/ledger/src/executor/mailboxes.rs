@@ -198,7 +198,8 @@ impl Outbox {
         for step in Phase::ALL.map(|phase| Step::of(epoch, phase)) {
             let messages = &self.steps[(step.0 - self.first.0) as usize];
             for (receiver, PassMessage { body, time }) in (0..).map(PartitionId).zip(messages) {
-                let checksum = if receiver == me { 0 } else { body.checksum_by(rules, me, receiver, step) };
+                let checksum =
+                    if receiver == me { 0 } else { body.checksum_by(rules, me, receiver, step) };
                 sum = sum.wrapping_add(checksum).wrapping_add(time.0);
             }
         }

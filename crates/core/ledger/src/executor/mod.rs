@@ -25,7 +25,7 @@ use model::encoding::Checksum;
 use model::{PartitionId, Rules, Timestamp};
 
 use crate::answers::BindingAnswers;
-use crate::books::account_table::{Alarm, RowNumber};
+use crate::books::account_table::Alarm;
 use crate::epoch::Phase;
 use crate::executor::finished_epoch::FinishedEpoch;
 pub use crate::executor::finished_epoch::ReceiptPacking;
@@ -35,7 +35,8 @@ use crate::messages::Body;
 use crate::messages::consumed::Consumed;
 use crate::messages::receipt::EpochChecksums;
 use crate::messages::shared::SharedBody;
-use crate::passes::transfers::{self, Route};
+use crate::passes::routes::{self, Routes};
+use crate::passes::transfers::CreditRows;
 use crate::{
     AfterLoss, Answers, AuditLog, Command, Divergence, Entry, Epoch, Event, ExecutionDigest,
     Partition, PassMessage, Receipt, Step,
@@ -71,11 +72,10 @@ pub struct Executor {
 #[derive(Debug)]
 struct RunningEpoch {
     sealed: SealedEntry,
-    routes: Vec<Route>,
+    routes: Routes,
     /// That of the entry's commands.
     weight: usize,
-    /// The rows of the accounts that the first pass has been asked to credit.
-    credit_rows: Vec<Option<RowNumber>>,
+    credit_rows: CreditRows,
 }
 
 /// What one call of [`Executor::advance`] has done.
@@ -291,7 +291,7 @@ impl Executor {
             self.partition.books.answers = BindingAnswers::new(self.partition.placement(), answers);
             self.partition.books.advance_time(received.times.greatest);
             let requests = received.requests();
-            *credit_rows = self.partition.credit_rows(&requests);
+            *credit_rows = self.partition.find_credits(&requests);
             let Partition { books, admin, .. } = &mut self.partition;
             let mut votes = books.vote(entry, &requests, credit_rows)?;
             admin.add_to_votes(books, entry, &requests, &mut votes)?;
@@ -317,12 +317,16 @@ impl Executor {
         if self.entries.front().is_none_or(|it| it.entry.epoch != epoch) {
             self.entries.push_front(SealedEntry::new(Entry { epoch, ..Entry::default() }));
         }
-        let (requests, routes) =
-            transfers::split(&self.entries[0].entry, &self.partition.placement());
+        let (requests, routes) = routes::split(&self.entries[0].entry, &self.partition.placement());
         self.entries[0].check()?;
         let sealed = self.entries.pop_front().expect("it has been split");
         let weight = sealed.entry.commands.iter().map(Command::weight).sum();
-        self.running.push_back(RunningEpoch { sealed, routes, weight, credit_rows: Vec::new() });
+        self.running.push_back(RunningEpoch {
+            sealed,
+            routes,
+            weight,
+            credit_rows: CreditRows::default(),
+        });
         self.send(requests.into_iter().map(Body::Requests));
         Ok(())
     }
@@ -357,7 +361,7 @@ impl Executor {
         sealed.check()?;
         let entry = sealed.entry;
         let (epoch, partition, votes) = (entry.epoch, &mut self.partition, received.votes());
-        let (weight, rules) = (weight + credit_rows.len(), partition.rules());
+        let (weight, rules) = (weight + credit_rows.transfers.len(), partition.rules());
 
         partition.books.finish(&received.requests(), &credit_rows, &received.verdicts())?;
         partition.books.explain_finished(&received.requests(), &received.verdicts());

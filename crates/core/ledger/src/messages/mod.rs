@@ -201,6 +201,16 @@ pub(crate) struct Verdicts {
     pub booking: Option<Box<Booking>>,
 }
 
+impl Verdicts {
+    /// Whether there is one for each of these votes on a key or a credit.
+    pub fn answer_all_of(&self, votes: &Votes) -> bool {
+        let decided = self.steps.as_ref().map(|it| (it.keys.len(), it.legs.len()));
+        let voted = votes.steps.as_ref().map(|it| (it.keys.len(), it.legs.len()));
+        (self.ids.len(), self.credits.len(), decided.unwrap_or_default())
+            == (votes.ids.len(), votes.credits.len(), voted.unwrap_or_default())
+    }
+}
+
 /// From rules 5, what the third pass needs to know about an entry and its requests do not say.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct Booking {

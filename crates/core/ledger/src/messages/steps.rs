@@ -40,6 +40,14 @@ pub(crate) struct StepVotes {
     pub openings: Vec<OwnChange>,
 }
 
+impl StepVotes {
+    pub fn with_room_for(asked: &StepRequests) -> Self {
+        let (keys, legs) =
+            (Vec::with_capacity(asked.keys.len()), Vec::with_capacity(asked.legs.len()));
+        Self { keys, legs, ..Self::default() }
+    }
+}
+
 /// An outcome is `None` if the request stays undecided.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct StepVerdicts {

@@ -11,10 +11,9 @@ use model::{Change, Decision, Outcome, StepDecision, StepOutcome};
 use crate::books::dedup_window::Remembered;
 use crate::books::payments::check_value_of_step;
 use crate::messages::{Requests, Verdicts};
-use crate::passes::transfers::Route;
+use crate::passes::routes::{Route, Routes, StepRoute};
 use crate::{
-    Books, DecisionNotice, Divergence, Entry, Event, PaymentRequest, Request,
-    StepRequest,
+    Books, DecisionNotice, Divergence, Entry, Event, PaymentRequest, Request, StepRequest,
 };
 
 /// The verdicts for one partition that have yet to be compared.
@@ -38,19 +37,21 @@ impl Books {
     /// Checks the second pass.
     pub(crate) fn check_decided(
         &mut self,
-        (entry, routes): (&Entry, &[Route]),
+        (entry, routes): (&Entry, &Routes),
         verdicts: &[&Verdicts],
         events: &[Event],
     ) -> Result<(), Divergence> {
         let mut unread: Vec<_> = verdicts.iter().copied().map(Unread::of).collect();
-        let mut routes = routes.iter();
+        let (mut routes, mut of_steps) = (routes.transfers.iter(), routes.steps.iter());
         let mut total = events.iter().map(check_value_of_answer).fold(0, u64::wrapping_add);
         for request in entry.commands.iter().filter_map(|it| it.payment()) {
             let answer = match request {
                 PaymentRequest::Plain(it) => {
                     routes.next().and_then(|route| self.recount_transfer(it, route, &mut unread))
                 }
-                PaymentRequest::Step(it) => self.recount_step(it, &mut unread),
+                PaymentRequest::Step(it) => {
+                    of_steps.next().and_then(|route| self.recount_step(it, route, &mut unread))
+                }
             };
             total = total.wrapping_sub(answer.ok_or(Divergence::CheckValue)?);
         }
@@ -78,15 +79,16 @@ impl Books {
         }))
     }
 
-    /// Likewise for a step.
+    /// Likewise for a step. Its home is computed again, because any other would take its key for new.
     fn recount_step(
         &mut self,
         &StepRequest { step, origin, .. }: &StepRequest,
+        route: &StepRoute,
         unread: &mut [Unread],
     ) -> Option<u64> {
         let (payment, placement) = (&step.payment, self.placement());
         let outcome = *unread[placement.of_id(payment.id).index()].keys.split_off_first()?;
-        for (leg, to) in payment.legs.as_slice().iter().zip(payment.credit_partitions(placement)) {
+        for (leg, to) in payment.legs.as_slice().iter().zip(route.legs()) {
             unread[to.index()].legs.split_off_first().filter(|&&it| it == outcome)?;
             if outcome == Some(StepOutcome::Settled) {
                 self.accounts.explain(payment.debit, -leg.amount.signed());
@@ -132,9 +134,7 @@ fn check_value_of_answer(event: &Event) -> u64 {
         Event::Decided(call, decision) => {
             DecisionNotice { decision, origin: Some(call) }.check_value()
         }
-        Event::StepDecided(call, ref decision) => {
-            check_value_of_step(decision, Some(call))
-        }
+        Event::StepDecided(call, ref decision) => check_value_of_step(decision, Some(call)),
         _ => 0,
     }
 }

@@ -18,6 +18,8 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `transfers` | The rules that decide a transfer. Start here |
+//! | `debit` | The one rule that lets money leave an account |
+//! | `routes` | Which partitions each request goes to |
 //! | `steps` | What they add for holds, references, deadlines, linked legs and returns |
 //! | `ordered` | What they add for an ordered batch that debits several accounts |
 //! | `opening`, `position` | A member opens an account, or asks for its live position |
@@ -28,10 +30,12 @@
 //! The passes see only a partition's [`Books`](crate::Books). See docs/design/transfers.md.
 
 mod control_totals;
+mod debit;
 pub(crate) mod mandate;
 pub(crate) mod opening;
 pub(crate) mod ordered;
 pub(crate) mod position;
 mod prefetch;
+pub(crate) mod routes;
 pub(crate) mod steps;
 pub(crate) mod transfers;

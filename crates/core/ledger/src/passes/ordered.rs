@@ -10,10 +10,8 @@
 //! Other logs may debit a quoted account in the same epoch, so a quote has two figures: the funds if none
 //! of those debits settles, and if all do. Nothing is set aside, and the other debits never notice.
 //!
-//! Invariant (P3): a transfer settles only if the lower figure covers it.
-//!
-//! Invariant (P6): it is declined for funds only if the higher one does not. In between it stays
-//! undecided, like the rest of its chain, and its gateway logs it alone in its account's partition.
+//! A transfer settles only if the lower figure covers it, and is declined only if the higher one does not.
+//! In between it stays undecided, like the rest of its chain, and its gateway logs it alone in its account's partition.
 //!
 //! The credits of earlier logs and commands, and the ends of holds, are booked before the batch. From rules 5
 //! the higher figure counts them. Otherwise a statement could show the funds for a debit that was declined.
@@ -22,9 +20,9 @@ use std::collections::BTreeSet;
 
 use model::{AccountId, Amount, DeclineReason, Outcome, PaymentStep, Rules, StepAction, Transfer};
 
-use crate::books::booking::{PostingSource, book};
 use crate::messages::{CreditVote, Debit, Quote, Requests, Votes};
-use crate::{Books, Command, Divergence, Entry, Intent, Map, Told};
+use crate::passes::debit::{Credits, decide_debit, post_debit};
+use crate::{Books, Command, Divergence, Entry, Intent, Map};
 
 /// By how much an entry's ordered transfers have changed each balance so far.
 pub(crate) struct Tally<'a> {
@@ -83,13 +81,14 @@ impl Books {
                 if self.is_paused(transfer.debit) {
                     return Quote::Paused;
                 }
-                let account = self.accounts.row(row).account(&self.state.suspended);
-                let most = account.balance.spendable(account.limit) - self.held(account.id);
+                let held = self.held(transfer.debit);
+                let exact = Quote::of(self.accounts.row(row), held, &self.state.suspended);
+                let Quote::Funds { most, .. } = exact else { return exact };
                 let rivals = wanted[&transfer.debit] - own[&transfer.debit];
                 // However much the rivals want, they cannot take more than there is.
                 let least = (most - rivals).max(most.min(0));
-                let most = most + gains.get(&account.id).copied().unwrap_or_default();
-                account.status.refusal().map_or(Quote::Funds { least, most }, Quote::Decline)
+                let most = most + gains.get(&transfer.debit).copied().unwrap_or_default();
+                Quote::Funds { least, most }
             };
             votes.quotes = requests.debits.iter().zip(&mut rows).map(quote).collect();
             // These are booked before any later log's batch. Their own log's second pass counts them itself.
@@ -123,41 +122,36 @@ impl Books {
             return None;
         }
         let change = |account| tally.changes.get(&account).copied();
-        let needed = transfer.amount.wide() - change(transfer.debit).unwrap_or_default();
-        let (payees_change, is_v5) = (change(transfer.credit), self.rules() >= Rules::V5);
-        let allows = |it| self.answers.allow(|| Intent::Payment(transfer.into()), it);
-        let reason = match (quote, credit_vote) {
-            (Quote::Decline(reason), _) => reason,
-            (Quote::Paused, _) | (_, CreditVote::Paused) => return None,
-            (Quote::Funds { most, .. }, _) if needed > most => {
-                if is_v5 && needed <= most + tally.other_credits(transfer.debit) {
-                    return None;
-                }
-                DeclineReason::InsufficientFunds
+        let (payers_change, payees_change) = (change(transfer.debit), change(transfer.credit));
+        let (gained, is_v5) = (payers_change.unwrap_or_default(), self.rules() >= Rules::V5);
+        let mut payer = quote;
+        if let Quote::Funds { least, most } = &mut payer {
+            // A corrupt quote may have any figures.
+            (*least, *most) = (least.saturating_add(gained), most.saturating_add(gained));
+            if is_v5 && transfer.amount.wide() > *most {
+                *most += tally.other_credits(transfer.debit);
             }
-            (Quote::Funds { least, .. }, _) if needed > least => return None,
-            (_, CreditVote::Postpone) => return None,
+        }
+        let credits = match credit_vote {
             // The vote did not know of the room that earlier debits have made. Those of other logs are
             // booked before an earlier credit of this batch.
-            (_, CreditVote::Decline(DeclineReason::Overflow))
+            CreditVote::Decline(DeclineReason::Overflow)
                 if payees_change.is_some_and(|it| is_v5 || it < 0) =>
             {
-                return None;
+                Credits::Postpone
             }
-            (_, CreditVote::Decline(reason)) => reason,
-            (_, CreditVote::AcceptForPayee(_) | CreditVote::AcceptUnlessPayeeIs(_)) => return None,
-            (_, CreditVote::Accept) if !allows(Told::Succeeded) => return None,
-            (_, CreditVote::Accept) => {
-                *tally.changes.entry(transfer.debit).or_default() -= transfer.amount.wide();
-                *tally.changes.entry(transfer.credit).or_default() += transfer.amount.wide();
-                return Some(Outcome::Settled);
-            }
+            vote => vote.into(),
         };
-        allows(Told::Declined).then_some(Outcome::Declined(reason))
+        let request = || Intent::Payment(transfer.into());
+        let outcome = decide_debit(transfer.amount, payer, credits, &self.answers, request)?;
+        if outcome == Outcome::Settled {
+            *tally.changes.entry(transfer.debit).or_default() -= transfer.amount.wide();
+            *tally.changes.entry(transfer.credit).or_default() += transfer.amount.wide();
+        }
+        Some(outcome)
     }
 
-    /// The third pass posts a debit that has settled. It tests the funds again, so that no corrupt quote
-    /// or verdict takes an account past its limit.
+    /// The third pass posts a debit that has settled.
     pub(crate) fn finish_debit(
         &mut self,
         transfer: Transfer,
@@ -167,10 +161,8 @@ impl Books {
         if outcome == Some(Outcome::Settled) {
             let held = self.held(transfer.debit);
             let mut row = self.accounts.get_mut(transfer.debit).ok_or(Divergence::Message)?;
-            let balance = row.after_debit(transfer.amount, held, &self.state.suspended);
-            let change = (-transfer.amount.signed(), balance.or(Err(Divergence::Message))?);
-            let source = PostingSource::Transfer(transfer.id, transfer.credit);
-            book(&mut row, source, change, &mut self.state, &mut self.records);
+            post_debit(transfer, (&mut row, held), &mut self.state, &mut self.records)
+                .ok_or(Divergence::Message)?;
         }
         Ok(())
     }

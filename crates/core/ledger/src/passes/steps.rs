@@ -27,15 +27,17 @@
 use std::collections::BTreeSet;
 
 use model::{
-    AccountId, DeclineReason, Notice, PausedSide, Payment, PaymentKind, PaymentStep, Placement,
-    Rules, StepAction, StepDecision, StepOutcome,
+    Account, AccountId, DeclineReason, Notice, Outcome, PausedSide, Payment, PaymentKind,
+    PaymentStep, Rules, StepAction, StepDecision, StepOutcome,
 };
 
-use crate::books::account_table::Row;
+use crate::books::account_table::RowNumber;
 use crate::books::booking::{PostingSource, book};
 use crate::books::expiries::HoldKey;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
-use crate::messages::{CreditVote, Requests, Verdicts, Votes};
+use crate::messages::{CreditVote, Quote, Requests, Verdicts, Votes};
+use crate::passes::debit::{Credits, decide_debit};
+use crate::passes::routes::StepRoute;
 use crate::passes::transfers::{Claim, Claimant};
 use crate::{
     Books, CallRef, Command, Divergence, Entry, Event, Intent, RecentStep, StepRequest, Told,
@@ -44,26 +46,21 @@ use crate::{
 /// A step of this partition's entry, with the votes on it.
 pub(crate) struct Ballot<'a> {
     request: &'a StepRequest,
+    route: &'a StepRoute,
+    payer: Option<RowNumber>,
     /// Whether its key is new, and nothing bars or pauses it.
     is_new: bool,
     paused: Option<PausedSide>,
     /// The first decline among its legs, or else any postponement.
-    legs: LegsVote,
+    legs: Credits,
     /// The outcome of a post or a void, once the holds have been ended.
     ending: Option<StepOutcome>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum LegsVote {
-    Accept,
-    Decline(DeclineReason),
-    Postpone,
-}
-
 impl Ballot<'_> {
     /// Tells each leg's partition where the step stands among the plain transfers.
-    pub fn note_places(&self, placement: Placement, verdicts: &mut [Verdicts]) {
-        for receiver in self.request.step.payment.credit_partitions(placement) {
+    pub fn note_places(&self, verdicts: &mut [Verdicts]) {
+        for receiver in self.route.legs() {
             let Verdicts { credits, booking, .. } = &mut verdicts[receiver.index()];
             booking.get_or_insert_default().credits_before.push(credits.len());
         }
@@ -83,13 +80,20 @@ impl Books {
     pub(crate) fn vote_on_legs(
         &self,
         requests: &[&Requests],
+        rows: &[Option<RowNumber>],
         votes: &mut [Votes],
     ) -> Result<Vec<Claim>, Divergence> {
-        let mut claims = Vec::new();
+        let (mut claims, mut rows) = (Vec::with_capacity(rows.len()), rows.iter().copied());
         for (sender, (requests, votes)) in requests.iter().zip(votes).enumerate() {
             for (place, request) in requests.steps.iter().flat_map(|it| &it.legs).enumerate() {
                 let PaymentStep { payment: Payment { id, legs, .. }, action } = &request.step;
                 let leg = request.leg().ok_or(Divergence::Message)?;
+                let row = self.accounts.confirm(rows.next().flatten(), leg.credit);
+                // Otherwise a wrong route would decline a payment to an account that exists.
+                if row.is_none() && self.placement().of_account(leg.credit) != self.id() {
+                    return Err(Divergence::Message);
+                }
+                let row = row.map(|row| self.accounts.row(row));
                 if self.is_paused(leg.credit) {
                     votes.steps.get_or_insert_default().legs.push(CreditVote::Paused);
                     continue;
@@ -97,16 +101,18 @@ impl Books {
                 // Legs to one account that fit only one at a time would be postponed for ever.
                 let together = legs.total_to(leg.credit).unwrap_or(leg.amount);
                 let account = if *action == StepAction::Post && leg.credit != legs.first().credit {
-                    self.without_own_block(leg.credit)
+                    row.map(|row| self.row_without_own_block(row))
                 } else {
-                    self.account(leg.credit)
+                    row.map(|row| row.account(&self.state.suspended))
                 };
                 let is_reserved =
                     *action == StepAction::Post && self.has_reserved(leg.credit, *id, together);
                 let room = account.ok_or(DeclineReason::UnknownAccount).and_then(|it| {
                     if is_reserved { it.room_for(together) } else { self.free_room(it, together) }
                 });
-                let vote = room.map_or_else(CreditVote::Decline, |_| self.acceptance(request));
+                let as_it_is = || row.map(|row| row.account(&self.state.suspended));
+                let vote =
+                    room.map_or_else(CreditVote::Decline, |_| self.acceptance(request, as_it_is));
                 votes.steps.get_or_insert_default().legs.push(vote);
                 let takes_room = match action {
                     StepAction::Hold(..) => self.rules() >= Rules::V5,
@@ -127,11 +133,15 @@ impl Books {
 
     /// The payee's block of any leg's account stops a post, but only the first leg's partition knows
     /// who the payee is.
-    fn acceptance(&self, request: &LegRequest) -> CreditVote {
+    fn acceptance(
+        &self,
+        request: &LegRequest,
+        account: impl Fn() -> Option<Account>,
+    ) -> CreditVote {
         let PaymentStep { payment: Payment { legs, .. }, action } = &request.step;
         let needs_owners =
             *action == StepAction::Post && legs.as_slice().len() > 1 && self.rules() >= Rules::V5;
-        match request.leg().filter(|_| needs_owners).and_then(|leg| self.account(leg.credit)) {
+        match needs_owners.then(account).flatten() {
             Some(it) if request.place == 0 => CreditVote::AcceptForPayee(it.member),
             Some(it) if it.status.refusal().is_some() => CreditVote::AcceptUnlessPayeeIs(it.member),
             _ => CreditVote::Accept,
@@ -146,16 +156,20 @@ impl Books {
     pub(crate) fn end_holds<'a>(
         &mut self,
         entry: &'a Entry,
+        (routes, payers): (&'a [StepRoute], &[Option<RowNumber>]),
         votes: &[&Votes],
         verdicts: &mut [Verdicts],
     ) -> Result<Vec<Ballot<'a>>, Divergence> {
-        let (mut ballots, mut counted) = (Vec::new(), Vec::new());
+        let (mut ballots, mut counted) = (Vec::with_capacity(routes.len()), Vec::new());
+        let mut found = routes.iter().zip(payers.iter().copied());
         // If the ledger's time has got ahead of the clocks, a hold still lasts until they reach its end.
         let due = if self.rules() >= Rules::V5 { entry.time.min(self.time()) } else { self.time() };
         for command in &entry.commands {
             if let Some(request) = command.step() {
                 counted.resize(votes.len(), (0, 0));
-                let ballot = self.count(request, votes, &mut counted).ok_or(Divergence::Message)?;
+                let found = found.next().expect("each step has a route and has been looked up");
+                let ballot = self.count(request, found, votes, &mut counted);
+                let ballot = ballot.ok_or(Divergence::Message)?;
                 if ballot.is_new {
                     self.mark_if_operators(request.origin, || request.step, verdicts);
                 }
@@ -180,40 +194,42 @@ impl Books {
     fn count<'a>(
         &self,
         request: &'a StepRequest,
+        (route, payer): (&'a StepRoute, Option<RowNumber>),
         votes: &[&Votes],
         counted: &mut [(usize, usize)],
     ) -> Option<Ballot<'a>> {
-        let (payment, mut legs, mut payee) = (&request.step.payment, LegsVote::Accept, None);
-        let home = self.placement().of_id(payment.id).index();
+        let (payment, mut legs, mut payee) = (&request.step.payment, Credits::Accept, None);
+        let home = route.home.index();
         let is_new = *votes[home].steps.as_ref()?.keys.get(counted[home].0)?;
         let is_new = is_new && !self.mandates.bars(request.origin);
         counted[home].0 += 1;
         let mut paused = self.is_paused(payment.debit).then_some(PausedSide::Debit);
-        for voter in payment.credit_partitions(self.placement()).map(|it| it.index()) {
+        for voter in route.legs().iter().map(|it| it.index()) {
             let vote = match *votes[voter].steps.as_ref()?.legs.get(counted[voter].1)? {
                 CreditVote::AcceptForPayee(owner) => {
                     payee = Some(owner);
-                    LegsVote::Accept
+                    Credits::Accept
                 }
                 CreditVote::AcceptUnlessPayeeIs(owner) if payee == Some(owner) => {
-                    LegsVote::Decline(DeclineReason::AccountBlocked)
+                    Credits::Decline(DeclineReason::AccountBlocked)
                 }
-                CreditVote::Accept | CreditVote::AcceptUnlessPayeeIs(_) => LegsVote::Accept,
-                CreditVote::Decline(reason) => LegsVote::Decline(reason),
-                CreditVote::Postpone => LegsVote::Postpone,
+                CreditVote::Accept | CreditVote::AcceptUnlessPayeeIs(_) => Credits::Accept,
+                CreditVote::Decline(reason) => Credits::Decline(reason),
+                CreditVote::Postpone => Credits::Postpone,
                 CreditVote::Paused => {
                     paused.get_or_insert(PausedSide::Credit);
-                    LegsVote::Postpone
+                    Credits::Postpone
                 }
             };
             counted[voter].1 += 1;
-            if vote != LegsVote::Accept && !matches!(legs, LegsVote::Decline(_)) {
+            if vote != Credits::Accept && !matches!(legs, Credits::Decline(_)) {
                 legs = vote;
             }
         }
         let paused =
             paused.filter(|_| is_new && !matches!(request.step.action, StepAction::Void(_)));
-        Some(Ballot { request, is_new: is_new && paused.is_none(), paused, legs, ending: None })
+        let is_new = is_new && paused.is_none();
+        Some(Ballot { request, route, payer, is_new, paused, legs, ending: None })
     }
 
     fn is_overdue(&self, (expires, _): HoldKey) -> bool {
@@ -222,7 +238,7 @@ impl Books {
 
     fn expire(&mut self, key: HoldKey, verdicts: &mut [Verdicts]) -> Result<(), Divergence> {
         let payment = *self.release_hold(key)?;
-        self.notify(payment.debit, &self.expiry_of(payment).step, StepOutcome::Expired)?;
+        self.notify((payment.debit, None), &self.expiry_of(payment).step, StepOutcome::Expired)?;
         let home = self.placement().of_id(payment.id);
         // From rules 5 each leg's account has room to release. Before, only the payee is told.
         let legs = if self.rules() >= Rules::V5 { usize::MAX } else { 1 };
@@ -237,7 +253,7 @@ impl Books {
     /// overdue expires now, so that the outcome does not depend on how soon a leader noticed.
     fn post_or_void(
         &mut self,
-        &Ballot { request: StepRequest { step, basis, .. }, legs, .. }: &Ballot,
+        &Ballot { request: StepRequest { step, basis, .. }, payer: row, legs, .. }: &Ballot,
         verdicts: &mut [Verdicts],
     ) -> Result<Option<StepOutcome>, Divergence> {
         let Some(expires) = basis.and_then(|basis| basis.expires) else { return Ok(None) };
@@ -250,38 +266,38 @@ impl Books {
         if self.is_overdue(key) {
             return self.expire(key, verdicts).map(|()| None);
         }
-        let payer = self.without_own_block(step.payment.debit).ok_or(Divergence::CheckValue)?;
-        let outcome = match payer.status.refusal().map_or(legs, LegsVote::Decline) {
+        let row = self.accounts.confirm(row, step.payment.debit).ok_or(Divergence::CheckValue)?;
+        let payer = self.row_without_own_block(self.accounts.row(row));
+        let outcome = match payer.status.refusal().map_or(legs, Credits::Decline) {
             _ if step.action != StepAction::Post => StepOutcome::Voided,
-            LegsVote::Accept => StepOutcome::Settled,
-            LegsVote::Decline(reason) => StepOutcome::Declined(reason),
-            LegsVote::Postpone => return Ok(None),
+            Credits::Accept => StepOutcome::Settled,
+            Credits::Decline(reason) => StepOutcome::Declined(reason),
+            Credits::Postpone => return Ok(None),
         };
         if !self.answers.allow(|| Intent::Payment(*step), Told::of(outcome)) {
             return Ok(None);
         }
         self.release_hold(key)?;
-        self.debit_payer(step, outcome)?;
+        self.debit_payer(step, row, outcome)?;
         Ok(Some(outcome))
     }
 
     /// Decides a step unless that has been done, and passes its outcome on. Returns whether it has one.
     pub(crate) fn decide_step(
         &mut self,
-        Ballot { request, is_new, paused, legs, ending }: Ballot,
+        Ballot { request, route, payer, is_new, paused, legs, ending }: Ballot,
         is_in_turn: bool,
         verdicts: &mut [Verdicts],
         events: &mut Vec<Event>,
     ) -> Result<bool, Divergence> {
         let StepRequest { ref step, origin, .. } = *request;
         let may_run = is_new && is_in_turn && !step.ends_a_hold();
-        let outcome = if may_run { self.draw_funds(step, legs)? } else { ending };
+        let outcome = if may_run { self.pay_or_hold(step, payer, legs)? } else { ending };
         if let Some(StepOutcome::Declined(reason)) = outcome {
             self.list_decline(step, reason);
         }
-        let home = self.placement().of_id(step.payment.id);
-        verdicts[home.index()].steps.get_or_insert_default().keys.push(outcome);
-        for receiver in step.payment.credit_partitions(self.placement()) {
+        verdicts[route.home.index()].steps.get_or_insert_default().keys.push(outcome);
+        for receiver in route.legs() {
             verdicts[receiver.index()].steps.get_or_insert_default().legs.push(outcome);
         }
         events.push(match outcome {
@@ -294,54 +310,57 @@ impl Books {
         Ok(outcome.is_some())
     }
 
-    /// Decides a pay, a hold or a return. Returns `None` if a leg is postponed.
-    fn draw_funds(
+    /// Decides a pay, a hold or a return, and carries it out.
+    fn pay_or_hold(
         &mut self,
         step: &PaymentStep,
-        legs: LegsVote,
+        row: Option<RowNumber>,
+        legs: Credits,
     ) -> Result<Option<StepOutcome>, Divergence> {
-        let allows = |it| self.answers.allow(|| Intent::Payment(*step), it);
-        let decline = |reason| Ok(allows(Told::Declined).then_some(StepOutcome::Declined(reason)));
-        let payer = match (self.able_payer(step), legs) {
-            (Err(reason), _) | (_, LegsVote::Decline(reason)) => return decline(reason),
-            (_, LegsVote::Postpone) => return Ok(None),
-            (_, LegsVote::Accept) if !allows(Told::Succeeded) => return Ok(None),
-            (Ok(row), LegsVote::Accept) => row.member,
+        let Payment { id, debit, .. } = step.payment;
+        let (number, request) = (self.accounts.confirm(row, debit), || Intent::Payment(*step));
+        let row = number.map(|number| self.accounts.row(number));
+        let payer = match row {
+            // Only this pass tests the deadline, so a late retry still gets the first outcome.
+            _ if step.deadline().is_some_and(|deadline| self.time() >= deadline) => {
+                Quote::Decline(DeclineReason::DeadlinePassed)
+            }
+            Some(row) => Quote::of(row, self.held(debit), &self.state.suspended),
+            None => Quote::Decline(DeclineReason::UnknownAccount),
+        };
+        let outcome = decide_debit(step.payment.legs.total(), payer, legs, &self.answers, request);
+        let (Some(Outcome::Settled), Some(number), Some(row)) = (outcome, number, row) else {
+            return Ok(outcome.map(StepOutcome::from));
         };
         let expires = step.expires_if_held_at(self.time());
         if let Some(expires) = expires {
-            let (holds, key) = (&self.state.payments.holds, (expires, step.payment.id));
             // Only a false lookup can make the ID of an open hold seem new.
-            if self.hold(key)?.is_some() {
+            if self.hold((expires, id))?.is_some() {
                 return Ok(None);
             }
-            if !holds.has_slot_for(payer) {
-                return decline(DeclineReason::TooManyHolds);
+            if !self.state.payments.holds.has_slot_for(row.member) {
+                let declined = StepOutcome::Declined(DeclineReason::TooManyHolds);
+                return Ok(self.answers.allow(request, Told::Declined).then_some(declined));
             }
-            self.open_hold(key, &step.payment, payer);
+            self.open_hold((expires, id), &step.payment, row.member);
         }
         let outcome = if expires.is_some() { StepOutcome::Held } else { StepOutcome::Settled };
-        self.debit_payer(step, outcome)?;
+        self.debit_payer(step, number, outcome)?;
         Ok(Some(outcome))
     }
 
-    /// Only this pass tests the deadline, so a late retry still gets the first outcome.
-    fn able_payer(&self, step: &PaymentStep) -> Result<&Row, DeclineReason> {
-        if step.deadline().is_some_and(|deadline| self.time() >= deadline) {
-            return Err(DeclineReason::DeadlinePassed);
-        }
-        let row = self.accounts.get(step.payment.debit).ok_or(DeclineReason::UnknownAccount)?;
-        row.after_debit(step.payment.legs.total(), self.held(row.id), &self.state.suspended)?;
-        Ok(row)
-    }
-
     /// Posts the debits if the step has settled, and otherwise writes the payer's notice if it has one.
-    fn debit_payer(&mut self, step: &PaymentStep, outcome: StepOutcome) -> Result<(), Divergence> {
+    fn debit_payer(
+        &mut self,
+        step: &PaymentStep,
+        row: RowNumber,
+        outcome: StepOutcome,
+    ) -> Result<(), Divergence> {
         let Payment { id, debit, ref legs, .. } = step.payment;
         if outcome != StepOutcome::Settled {
-            return self.notify(debit, step, outcome);
+            return self.notify((debit, Some(row)), step, outcome);
         }
-        let mut row = self.accounts.get_mut(debit).ok_or(Divergence::CheckValue)?;
+        let mut row = self.accounts.row_mut(row);
         for (place, leg) in (0..).zip(legs.as_slice()) {
             let balance = row.balance.debit(leg.amount, row.limit).ok_or(Divergence::CheckValue)?;
             let source = PostingSource::Step(id, leg.credit, &step.detail(place));
@@ -360,10 +379,11 @@ impl Books {
         &mut self,
         requests: &Requests,
         verdicts: &Verdicts,
+        leg_rows: &[Option<RowNumber>],
         legs_done: usize,
     ) -> Result<(), Divergence> {
-        for place in legs_done..requests.steps.as_ref().map_or(0, |it| it.legs.len()) {
-            self.finish_leg(requests, verdicts, place)?;
+        for place in legs_done..leg_rows.len() {
+            self.finish_leg(requests, verdicts, leg_rows, place)?;
         }
         let (no_requests, no_verdicts) = (StepRequests::default(), StepVerdicts::default());
         let requests = requests.steps.as_deref().unwrap_or(&no_requests);
@@ -385,7 +405,7 @@ impl Books {
             let (expiry, payee) = (self.expiry_of(payment), payment.legs.first().credit);
             payment.legs.as_slice().iter().for_each(|it| self.release_room(it.credit, payment.id));
             if self.placement().of_account(payee) == self.id() {
-                self.notify(payee, &expiry.step, expiry.outcome)?;
+                self.notify((payee, None), &expiry.step, expiry.outcome)?;
             }
             if self.placement().of_id(payment.id) == self.id() {
                 self.store_step(expiry, None);
@@ -398,6 +418,7 @@ impl Books {
         &mut self,
         requests: &Requests,
         verdicts: &Verdicts,
+        leg_rows: &[Option<RowNumber>],
         place: usize,
     ) -> Result<(), Divergence> {
         let request = requests.steps.as_ref().and_then(|it| it.legs.get(place));
@@ -412,15 +433,17 @@ impl Books {
             self.reserve_room(account, step.payment.id, sum);
         }
         match outcome {
-            StepOutcome::Settled => self.credit_leg(request).ok_or(Divergence::Message),
-            _ if request.place == 0 => self.notify(account, step, outcome),
+            StepOutcome::Settled => {
+                self.credit_leg(request, leg_rows[place]).ok_or(Divergence::Message)
+            }
+            _ if request.place == 0 => self.notify((account, leg_rows[place]), step, outcome),
             _ => Ok(()),
         }
     }
 
-    fn credit_leg(&mut self, request: &LegRequest) -> Option<()> {
+    fn credit_leg(&mut self, request: &LegRequest, row: Option<RowNumber>) -> Option<()> {
         let (leg, Payment { id, debit, .. }) = (request.leg()?, request.step.payment);
-        let mut row = self.accounts.get_mut(leg.credit)?;
+        let mut row = self.accounts.row_mut(self.accounts.confirm(row, leg.credit)?);
         let change = (leg.amount.signed(), row.balance.credit(leg.amount)?);
         let source = PostingSource::Step(id, debit, &request.step.detail(request.place));
         book(&mut row, source, change, &mut self.state, &mut self.records);
@@ -446,28 +469,18 @@ impl Books {
     /// Writes the outcome's notice, if it has one, to the feed of this account's member.
     fn notify(
         &mut self,
-        account: AccountId,
+        (account, row): (AccountId, Option<RowNumber>),
         step: &PaymentStep,
         outcome: StepOutcome,
     ) -> Result<(), Divergence> {
         let Some(hold) = step.news(outcome, self.time()) else { return Ok(()) };
-        let member = self.accounts.get(account).ok_or(Divergence::Message)?.member;
+        let row = self.accounts.confirm(row, account).ok_or(Divergence::Message)?;
+        let member = self.accounts.row(row).member;
         let leg = PaymentKind::of(step.action).zip(Some(step.payment.first_leg()));
         let by_operator = leg.is_some_and(|it| self.state.operators_legs.contains(&it));
         let cutoff = self.state.positions.open_cutoff();
         let notice = Notice { account, hold, cutoff, by_operator };
         self.state.feeds.write_notice(member, &notice, &mut self.records);
         Ok(())
-    }
-}
-
-/// Adds a step to the requests for its home and for the partitions of its legs.
-pub(crate) fn route(request: &StepRequest, placement: &Placement, messages: &mut [Requests]) {
-    let step = &request.step;
-    let home = placement.of_id(step.payment.id);
-    messages[home.index()].steps.get_or_insert_default().keys.push(*request);
-    for (place, partition) in (0..).zip(step.payment.credit_partitions(*placement)) {
-        let steps = messages[partition.index()].steps.get_or_insert_default();
-        steps.legs.push(LegRequest { step: *step, place });
     }
 }

@@ -17,49 +17,26 @@ use std::collections::BTreeMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashSet;
 use model::{
-    AccountId, Amount, Decision, DeclineReason, Outcome, PartitionId, PausedSide, Placement, Rules,
-    StepKey, Timestamp, Transfer,
+    AccountId, Amount, Decision, DeclineReason, Outcome, PartitionId, PausedSide, Rules, StepKey,
+    Timestamp, Transfer,
 };
 
 use crate::books::account_table::RowNumber;
 use crate::books::booking::{PostingSource, book};
-use crate::messages::receipt::ReceiptChecksums;
-use crate::messages::{CreditVote, Debit, Quote, Requests, Verdicts, Votes};
+use crate::messages::steps::StepVotes;
+use crate::messages::{CreditVote, Quote, Requests, Verdicts, Votes};
+use crate::passes::debit::{decide_debit, post_debit};
 use crate::passes::ordered::Tally;
-use crate::passes::{position, steps};
+use crate::passes::routes::Routes;
 use crate::{
-    Books, Command, DecisionNotice, Divergence, Entry, Event, Intent, Request, StepRequest, Told,
+    Books, Command, DecisionNotice, Divergence, Entry, Event, Intent, Request, StepRequest,
 };
 
-/// The partitions other than its log's that a transfer involves. They need not differ.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Route {
-    pub id: PartitionId,
-    pub credit: PartitionId,
-    /// Only an ordered transfer has one. Any other is logged in its debit's partition.
-    pub debit: Option<PartitionId>,
-}
-
-impl Route {
-    fn of(command: &Command, placement: &Placement) -> Option<Self> {
-        let transfer = &command.request()?.transfer;
-        let (id, credit) = (placement.of_id(transfer.id), placement.of_account(transfer.credit));
-        let debit = command.is_ordered().then(|| placement.of_account(transfer.debit));
-        Some(Self { id, credit, debit })
-    }
-
-    /// How many IDs and how many credits go to each partition. A list that has that room never moves.
-    fn count(
-        routes: &[Self],
-        placement: &Placement,
-    ) -> impl Iterator<Item = (usize, usize)> + use<> {
-        let mut counts = vec![(0, 0); placement.all().count()];
-        for route in routes {
-            counts[route.id.index()].0 += 1;
-            counts[route.credit.index()].1 += 1;
-        }
-        counts.into_iter()
-    }
+/// The rows of the accounts that the first pass has been asked to credit, in the order of the requests.
+#[derive(Debug, Default)]
+pub(crate) struct CreditRows {
+    pub transfers: Vec<Option<RowNumber>>,
+    pub legs: Vec<Option<RowNumber>>,
 }
 
 /// A credit's claim to the room in its account. The claims on an account are served in this order.
@@ -83,44 +60,6 @@ pub(crate) enum Claimant {
     Leg(usize),
 }
 
-/// Splits an entry into one message for each partition. Also returns each transfer's route.
-pub(crate) fn split(entry: &Entry, placement: &Placement) -> (Vec<Requests>, Vec<Route>) {
-    let mut routes = Vec::with_capacity(entry.commands.len());
-    routes.extend(entry.commands.iter().filter_map(|command| Route::of(command, placement)));
-    let empty = |(ids, credits)| Requests {
-        ids: Vec::with_capacity(ids),
-        credits: Vec::with_capacity(credits),
-        ..Requests::default()
-    };
-    let mut messages: Vec<_> = Route::count(&routes, placement).map(empty).collect();
-    let mut unused_routes = routes.iter();
-    for command in &entry.commands {
-        if let Some(&request @ Request { transfer, .. }) = command.request() {
-            let &Route { id, credit, debit } = unused_routes.next().expect("it has been routed");
-            if let Some(Requests { credits, debits, .. }) =
-                debit.map(|it| &mut messages[it.index()])
-            {
-                debits.push(Debit { transfer, credits_before: credits.len() });
-            }
-            messages[id.index()].ids.push(request);
-            messages[credit.index()].credits.push(transfer);
-        }
-        match *command {
-            Command::Step(ref it) | Command::ChainedStep(ref it) => {
-                steps::route(it, placement, &mut messages)
-            }
-            Command::Position(_, member) => position::route(member, &mut messages),
-            Command::OpenOwn(_, opening) => {
-                let message = &mut messages[placement.of_account(opening.account).index()];
-                message.steps.get_or_insert_default().openings.push(opening);
-            }
-            _ => {}
-        }
-    }
-    messages[PartitionId::ADMIN.index()].receipts = ReceiptChecksums::of(&entry.receipts);
-    (messages, routes)
-}
-
 impl Books {
     /// Sets the time of the epoch that begins, given the greatest time in its entries. A leader whose
     /// clock is behind cannot take the time back.
@@ -133,13 +72,16 @@ impl Books {
         &self,
         entry: &Entry,
         requests: &[&Requests],
-        credit_rows: &[Option<RowNumber>],
+        credit_rows: &CreditRows,
     ) -> Result<Vec<Votes>, Divergence> {
-        let mut votes: Vec<_> = requests.iter().map(|_| Votes::default()).collect();
-        self.prefetch_requested_steps(requests);
+        let empty = |asked: &&Requests| Votes {
+            steps: asked.steps.as_deref().map(|asked| StepVotes::with_room_for(asked).into()),
+            ..Votes::default()
+        };
+        let mut votes: Vec<_> = requests.iter().map(empty).collect();
         self.vote_on_ids(requests, &mut votes);
-        let claims_of_legs = self.vote_on_legs(requests, &mut votes)?;
-        self.vote_on_credits(requests, credit_rows, claims_of_legs, &mut votes);
+        let claims_of_legs = self.vote_on_legs(requests, &credit_rows.legs, &mut votes)?;
+        self.vote_on_credits(requests, &credit_rows.transfers, claims_of_legs, &mut votes);
         self.quote(entry, requests, &mut votes);
         for ((sender, requests), votes) in self.placement().all().zip(requests).zip(&mut votes) {
             if let Some(asked) = &requests.steps {
@@ -156,10 +98,10 @@ impl Books {
     /// it.
     fn vote_on_ids(&self, requests: &[&Requests], votes: &mut [Votes]) {
         let (window, payments) = (&self.state.dedup_window, &self.state.payments);
-        window.prefetch(requests.iter().flat_map(|it| &it.ids).map(|it| it.transfer.id));
-        let count = requests.iter().map(|it| it.ids.len()).sum();
-        let mut taken = HashSet::with_capacity_and_hasher(count, RandomState::default());
-        let mut later_steps = HashSet::with_hasher(RandomState::default());
+        let ids: usize = requests.iter().map(|it| it.ids.len()).sum();
+        let keys = requests.iter().flat_map(|it| &it.steps).map(|it| it.keys.len()).sum();
+        let mut taken = HashSet::with_capacity_and_hasher(ids + keys, RandomState::default());
+        let mut later_steps = HashSet::with_capacity_and_hasher(keys, RandomState::default());
         let mut is_new = |id, absent_below| {
             // If the gateway's lookup ended before the window begins, the ID may have been decided
             // in between, and would move money a second time.
@@ -243,14 +185,6 @@ impl Books {
         }
     }
 
-    /// The row of each credit's account, in the order of the requests.
-    pub(crate) fn credit_rows(&self, requests: &[&Requests]) -> Vec<Option<RowNumber>> {
-        let credits = requests.iter().flat_map(|it| &it.credits);
-        let credits = credits.map(|transfer| transfer.credit);
-        self.prefetch_reserved_room(credits.clone());
-        self.accounts.find_all(credits)
-    }
-
     /// How much the credit account can receive, provided that it can receive this amount.
     fn room_for(&self, amount: Amount, row: Option<RowNumber>) -> Result<i128, DeclineReason> {
         let row = self.accounts.row(row.ok_or(DeclineReason::UnknownAccount)?);
@@ -265,28 +199,20 @@ impl Books {
     pub(crate) fn decide(
         &mut self,
         entry: &Entry,
-        routes: &[Route],
+        routes: &Routes,
         votes: &[&Votes],
         events: &mut Vec<Event>,
     ) -> Result<Vec<Verdicts>, Divergence> {
-        let empty = |(ids, credits)| Verdicts {
-            ids: Vec::with_capacity(ids),
-            credits: Vec::with_capacity(credits),
-            ..Verdicts::default()
-        };
-        let mut verdicts: Vec<_> = Route::count(routes, &self.placement()).map(empty).collect();
-        events.reserve(routes.len());
+        let mut verdicts = routes.empty_verdicts();
+        events.reserve(routes.transfers.len() + routes.steps.len());
         self.begin_operators_steps(entry, votes, events);
         let first_event = events.len();
-        self.prefetch_payers(entry);
-        let mut steps = self.end_holds(entry, votes, &mut verdicts)?.into_iter();
-        let own = entry.commands.iter().filter(|it| !it.is_ordered()).filter_map(Command::request);
-        let debits = own.map(|it| it.transfer.debit);
-        self.prefetch_held(debits.clone());
-        let rows = self.accounts.find_all(debits);
-        self.state.skip_links.prefetch(self.accounts.last_records(&rows));
-        let mut rows = rows.into_iter();
-        let (mut routes, mut tally, time) = (routes.iter(), Tally::of(entry), self.time());
+        let payers = self.find_payers(entry);
+        let mut steps =
+            self.end_holds(entry, (&routes.steps, &payers), votes, &mut verdicts)?.into_iter();
+        let mut rows = self.find_debits(entry).into_iter();
+        let (mut routes, mut tally, time) =
+            (routes.transfers.iter(), Tally::of(entry), self.time());
         let (mut previous_is_decided, mut positions, mut opened) = (true, 0, BTreeMap::new());
         let keeps_places = !steps.as_slice().is_empty()
             && self.rules() >= Rules::V5
@@ -297,7 +223,7 @@ impl Books {
             let Some(&Request { transfer, origin, .. }) = command.request() else {
                 if let Some(ballot) = command.step().and_then(|_| steps.next()) {
                     if keeps_places {
-                        ballot.note_places(self.placement(), &mut verdicts);
+                        ballot.note_places(&mut verdicts);
                     }
                     previous_is_decided =
                         self.decide_step(ballot, is_in_turn, &mut verdicts, events)?;
@@ -334,7 +260,7 @@ impl Books {
                 outcome.flatten()
             } else {
                 let row = rows.next().expect("each debit has been looked up");
-                let outcome = if may_run { self.debit(transfer, row, credit_vote) } else { None };
+                let outcome = if may_run { self.debit(transfer, row, credit_vote)? } else { None };
                 self.list_if_declined(transfer, outcome);
                 outcome
             };
@@ -351,6 +277,10 @@ impl Books {
                 }
                 None => events.push(Event::Undecided(origin, transfer.id, entry.epoch)),
             }
+        }
+        // A route that has changed in memory would have led to another request's votes.
+        if !votes.iter().zip(&verdicts).all(|(votes, verdicts)| verdicts.answer_all_of(votes)) {
+            return Err(Divergence::Message);
         }
         self.report_operators_steps(entry, &events[first_event..]);
         Ok(verdicts)
@@ -383,39 +313,27 @@ impl Books {
         }
     }
 
-    /// Decides a transfer whose ID is new, and posts its debit if it settles. The epoch's own
-    /// credits do not count as funds. Returns `None` if the credit is postponed, or if the outcome would
-    /// contradict [what its sender was told](Told).
+    /// Decides a transfer whose ID is new, and posts its debit if it settles.
     fn debit(
         &mut self,
         transfer: Transfer,
         row: Option<RowNumber>,
         credit_vote: CreditVote,
-    ) -> Option<Outcome> {
-        let allows = |it| self.answers.allow(|| Intent::Payment(transfer.into()), it);
-        let decline = |reason| allows(Told::Declined).then_some(Outcome::Declined(reason));
-        let row = row.filter(|_| !transfer.is_reservation());
-        let Some(mut row) = row.map(|row| self.accounts.row_mut(row)) else {
-            return decline(DeclineReason::UnknownAccount);
-        };
-        let held = self.hold_index.held(transfer.debit);
-        let balance = match row.after_debit(transfer.amount, held, &self.state.suspended) {
-            Ok(balance) => balance,
-            Err(reason) => return decline(reason),
-        };
-        match credit_vote {
-            CreditVote::Accept if !allows(Told::Succeeded) => None,
-            CreditVote::Accept => {
-                let source = PostingSource::Transfer(transfer.id, transfer.credit);
-                let change = (-transfer.amount.signed(), balance);
-                book(&mut row, source, change, &mut self.state, &mut self.records);
-                Some(Outcome::Settled)
-            }
-            CreditVote::Decline(reason) => decline(reason),
-            CreditVote::Postpone | CreditVote::Paused => None,
-            // Only a post gets these votes.
-            CreditVote::AcceptForPayee(_) | CreditVote::AcceptUnlessPayeeIs(_) => None,
+    ) -> Result<Option<Outcome>, Divergence> {
+        let held = self.held(transfer.debit);
+        let mut row =
+            row.filter(|_| !transfer.is_reservation()).map(|row| self.accounts.row_mut(row));
+        let payer = row.as_ref().map_or(Quote::Decline(DeclineReason::UnknownAccount), |row| {
+            Quote::of(row, held, &self.state.suspended)
+        });
+        let request = || Intent::Payment(transfer.into());
+        let outcome =
+            decide_debit(transfer.amount, payer, credit_vote.into(), &self.answers, request);
+        if let (Some(Outcome::Settled), Some(row)) = (outcome, &mut row) {
+            post_debit(transfer, (row, held), &mut self.state, &mut self.records)
+                .ok_or(Divergence::CheckValue)?;
         }
+        Ok(outcome)
     }
 
     /// The third pass posts the credits and stores the decisions. Admin operations come after it,
@@ -423,19 +341,20 @@ impl Books {
     pub(crate) fn finish(
         &mut self,
         requests: &[&Requests],
-        credit_rows: &[Option<RowNumber>],
+        credit_rows: &CreditRows,
         verdicts: &[&Verdicts],
     ) -> Result<(), Divergence> {
-        // The other partitions' passes have driven much of what the first pass fetched out of the cache.
-        self.state.skip_links.prefetch(self.accounts.last_records(credit_rows));
-        self.prefetch_ids(requests.iter().flat_map(|it| &it.ids).map(|it| it.transfer.id));
-        let mut rows = credit_rows.iter().copied();
+        self.prefetch_for_third_pass(requests, credit_rows);
+        let (mut rows, mut leg_rows) =
+            (credit_rows.transfers.iter().copied(), &credit_rows.legs[..]);
         for (requests, verdicts) in requests.iter().zip(verdicts) {
             if (requests.ids.len(), requests.credits.len(), requests.debits.len())
                 != (verdicts.ids.len(), verdicts.credits.len(), verdicts.debits.len())
             {
                 return Err(Divergence::Message);
             }
+            let legs = requests.steps.as_ref().map_or(0, |steps| steps.legs.len());
+            let leg_rows = leg_rows.split_off(..legs).ok_or(Divergence::CheckValue)?;
             let (mut legs_done, mut credits_before) = (0, &[][..]);
             if let Some(booking) = &verdicts.booking {
                 self.state.operators_legs.extend(&booking.operators_legs);
@@ -451,7 +370,7 @@ impl Books {
                     self.finish_debit(debit.transfer, outcome)?;
                 }
                 while credits_before.get(legs_done).is_some_and(|&it| it <= place) {
-                    self.finish_leg(requests, verdicts, legs_done)?;
+                    self.finish_leg(requests, verdicts, leg_rows, legs_done)?;
                     legs_done += 1;
                 }
                 if is_settled {
@@ -463,7 +382,7 @@ impl Books {
                 outcome.into_iter().for_each(|outcome| self.store_decision(request, outcome));
             }
             if requests.steps.is_some() || verdicts.steps.is_some() {
-                self.finish_steps(requests, verdicts, legs_done)?;
+                self.finish_steps(requests, verdicts, leg_rows, legs_done)?;
             }
         }
         Ok(())

@@ -263,6 +263,8 @@ impl Bank {
         self.run_epoch();
         assert!(self.replicas.iter().all(|replica| replica.executor.stable() >= epoch));
         assert_eq!(self.replicas.iter().map(|it| it.partition().net_position()).sum::<i128>(), 0);
+        let books = Vec::from_iter(self.replicas.iter().map(|it| &**it.partition()));
+        assert_eq!(meridian_ledger::Books::broken_invariant(&books), None);
         for event in self.replicas.iter().flat_map(|replica| &replica.events) {
             let answer = match event {
                 Event::Decided(_, answer) => (*answer).into(),

@@ -346,6 +346,11 @@ impl Cluster {
     fn check_double_entry(&self) {
         let replicas = || self.groups.iter().map(|group| &group.nodes[0].replica);
         assert_eq!(replicas().map(|it| it.partition().net_position()).sum::<i128>(), 0);
+        // A hostile log opens accounts past their limits and in other partitions, which no gateway does.
+        if !self.workload.traffic.is_hostile {
+            let books = Vec::from_iter(replicas().map(|it| &**it.partition()));
+            assert_eq!(meridian_ledger::Books::broken_invariant(&books), None);
+        }
         for (replica, id) in replicas().flat_map(|it| accounts().map(move |id| (it, id))) {
             let changes = replica.archive.iter().filter_map(|(_, record)| match record {
                 Record::Opened(opening) if opening.account == id => Some(opening.balance.0),
