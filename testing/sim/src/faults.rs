@@ -155,7 +155,7 @@ impl World<'_> {
         }
     }
 
-    /// Pauses one of each node's two threads.
+    /// Pauses one of each node's three stages.
     pub fn hang(&mut self, nodes: Nodes, stage: Stage, span: Duration) {
         say!(self, Events, "HANG {stage:?} on {nodes} for {span:?}");
         let until = self.now + span;
@@ -234,6 +234,7 @@ impl World<'_> {
                 process.paused_until = process.paused_until.min(resumes);
                 process.hang(Stage::Replication, self.now);
                 process.hang(Stage::Execution, self.now);
+                process.hang(Stage::Gateway, self.now);
                 process.wake(self.now);
             }
         }

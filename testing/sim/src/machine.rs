@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use node::disk::{Done, Stored};
-use node::{CallId, Input, Node, Time, ToExecution, ToReplication};
+use node::{CallId, FromGateway, Input, Node, Time, ToExecution, ToGateway, ToReplication};
 use recovery::UpToDateTimer;
 use replication::{Maintenance, NodeId, Topology};
 use uuid::Uuid;
@@ -15,7 +15,7 @@ use crate::disk::{Contents, Disk, Task};
 use crate::recovery::{FIRST_LEDGER, Metadata};
 use crate::setup::Setup;
 use crate::slow_faults::Rhythm;
-use crate::stages::Thread;
+use crate::stages::{Batches, Thread};
 
 pub struct Machine {
     pub id: NodeId,
@@ -49,6 +49,8 @@ pub struct Process {
     pub node: Node,
     pub replication: Thread<ToReplication>,
     pub execution: Thread<ToExecution>,
+    pub from_gateway: Batches<FromGateway>,
+    pub gateway: Thread<ToGateway>,
     pub paused_until: Time,
     /// How long each turn of execution keeps its thread.
     pub turn_takes: Time,
@@ -103,9 +105,12 @@ impl Machine {
     /// Queues an input for the process. Its next iteration will be at `wake_by` or sooner.
     pub fn give(&mut self, input: Input, wake_by: Time) {
         if let Some(process) = &mut self.process {
-            match input.is_for_execution() {
-                true => process.execution.give(input, wake_by),
-                false => process.replication.give(input, wake_by),
+            if input.is_for_the_gateway() {
+                process.gateway.give(input, wake_by)
+            } else if input.is_for_execution() {
+                process.execution.give(input, wake_by)
+            } else {
+                process.replication.give(input, wake_by)
             }
         }
     }
@@ -144,6 +149,8 @@ impl Process {
             node,
             replication: Thread::new(first_iteration),
             execution: Thread::new(first_iteration),
+            from_gateway: Batches::default(),
+            gateway: Thread::new(first_iteration),
             paused_until: first_iteration,
             turn_takes: Time::ZERO,
             is_stopping: false,

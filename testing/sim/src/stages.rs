@@ -1,6 +1,6 @@
-//! Schedules a process's two stages, as its threads would.
+//! Schedules a process's three stages, as its threads would.
 //!
-//! Each stage has its own inputs and its own next turn. A batch from one to the other either arrives
+//! Each stage has its own inputs and its own next turn. A batch from one to another either arrives
 //! at once, as it does while they share a thread, or after a random delay. The other stage may have any
 //! number of turns meanwhile, and a crash loses what is on its way. A fault can also hang one stage.
 
@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledger::Timestamp;
-use node::{Effect, Input, Scope, Time};
+use node::{Effect, Input, RuleOut, Scope, Time};
 
 use crate::clock::{Clock, us};
 use crate::machine::Process;
@@ -21,15 +21,43 @@ const AT_ONCE_PERCENT: u32 = 50;
 pub enum Stage {
     Replication,
     Execution,
+    Gateway,
 }
 
 /// What waits for one stage.
 pub struct Thread<Batch> {
     inbox: Vec<Input>,
-    /// The other stage's batches, each with the time at which it arrives.
-    batches: VecDeque<(Time, Batch)>,
+    batches: Batches<Batch>,
     next_turn: Time,
     pub hung_until: Time,
+}
+
+/// Another stage's batches, each with the time at which it arrives, and whether it then wakes the thread.
+pub struct Batches<Batch>(VecDeque<(Time, bool, Batch)>);
+
+impl<Batch> Default for Batches<Batch> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<Batch> Batches<Batch> {
+    fn push(&mut self, batch: Batch, wakes: bool, it: &mut Iteration) {
+        let before = self.0.back().map_or(Time::ZERO, |&(arrives, ..)| arrives);
+        self.0.push_back((it.arrival().max(before), wakes, batch));
+    }
+
+    fn due(&self) -> Time {
+        self.0.iter().find(|&&(_, wakes, _)| wakes).map_or(Time::MAX, |&(arrives, ..)| arrives)
+    }
+
+    fn next(&mut self, now: Time) -> Option<Batch> {
+        self.0.pop_front_if(|(arrives, ..)| *arrives <= now).map(|(.., batch)| batch)
+    }
+
+    fn hurry(&mut self, now: Time) {
+        self.0.iter_mut().for_each(|(arrives, ..)| *arrives = now.min(*arrives));
+    }
 }
 
 impl<Batch> Thread<Batch> {
@@ -44,18 +72,13 @@ impl<Batch> Thread<Batch> {
     }
 
     fn due(&self) -> Time {
-        let batch = self.batches.front().map_or(Time::MAX, |&(arrives, _)| arrives);
-        self.next_turn.min(batch).max(self.hung_until)
-    }
-
-    fn next_batch(&mut self, now: Time) -> Option<Batch> {
-        self.batches.pop_front_if(|(arrives, _)| *arrives <= now).map(|(_, batch)| batch)
+        self.next_turn.min(self.batches.due()).max(self.hung_until)
     }
 
     /// Makes all that waits for it due now.
     fn hurry(&mut self, now: Time) {
         self.next_turn = self.next_turn.min(now);
-        self.batches.iter_mut().for_each(|(arrives, _)| *arrives = now.min(*arrives));
+        self.batches.hurry(now);
     }
 }
 
@@ -67,9 +90,10 @@ pub struct Iteration<'a> {
     /// The longest delay of a batch.
     pub handover: Duration,
     pub rng: &'a mut SimRng,
+    pub rule_out: RuleOut<'a>,
     pub effects: &'a mut Vec<Effect>,
     pub had_input: bool,
-    /// Whether execution has had a turn in which it could answer calls.
+    /// Whether the gateway has had a turn in which it could answer calls.
     pub has_answered: bool,
 }
 
@@ -90,59 +114,50 @@ impl Iteration<'_> {
 
 impl Process {
     pub fn due(&self) -> Time {
-        self.replication.due().min(self.execution.due()).max(self.paused_until)
+        let due = self.replication.due().min(self.execution_due()).min(self.gateway.due());
+        due.max(self.paused_until)
     }
 
-    /// Gives both stages a turn now, with all that is on its way to them.
+    fn execution_due(&self) -> Time {
+        self.execution.due().min(self.from_gateway.due().max(self.execution.hung_until))
+    }
+
+    /// Gives every stage a turn now, with all that is on its way to them.
     pub fn wake(&mut self, now: Time) {
         self.replication.hurry(now);
         self.execution.hurry(now);
+        self.from_gateway.hurry(now);
+        self.gateway.hurry(now);
     }
 
     /// The same, unless the process or one of its stages is paused. Returns whether they are due.
     pub fn wake_unless_paused(&mut self, now: Time) -> bool {
         self.wake(now);
-        self.paused_until.max(self.replication.hung_until).max(self.execution.hung_until) <= now
+        let hangs =
+            [self.replication.hung_until, self.execution.hung_until, self.gateway.hung_until];
+        hangs.into_iter().fold(self.paused_until, Time::max) <= now
     }
 
     pub fn hang(&mut self, stage: Stage, until: Time) {
         match stage {
             Stage::Replication => self.replication.hung_until = until,
             Stage::Execution => self.execution.hung_until = until,
+            Stage::Gateway => self.gateway.hung_until = until,
         }
     }
 
-    /// Runs the turns that are due, in the order of a real event loop.
+    /// Runs the turns that are due, in the order in which a call and its answer pass through the stages.
     pub fn iterate(&mut self, iteration: &mut Iteration) {
-        self.replicate(iteration);
-        if !iteration.has_halted() {
-            self.execute(iteration);
-        }
-        if !iteration.has_halted() {
-            self.replicate(iteration);
+        for turn in [Self::serve, Self::replicate, Self::execute, Self::replicate, Self::serve] {
+            turn(self, iteration);
+            if iteration.has_halted() {
+                return;
+            }
         }
     }
 
-    fn replicate(&mut self, it: &mut Iteration) {
-        let (thread, stage) = (&mut self.replication, &mut self.node.replication);
-        if thread.due() > it.now {
-            return;
-        }
-        let reading = it.clock.read(it.now);
-        while let Some(batch) = thread.next_batch(it.now) {
-            stage.take(reading, batch);
-        }
-        if !stage.is_held_up() {
-            it.had_input |= !thread.inbox.is_empty();
-            thread.inbox.drain(..).for_each(|input| stage.step(reading, input));
-            let batch = stage.poll(reading, it.effects);
-            self.execution.batches.extend(batch.map(|batch| (it.arrival(), batch)));
-        }
-        thread.next_turn = it.next_turn(stage.wake_at());
-    }
-
-    fn execute(&mut self, it: &mut Iteration) {
-        let (thread, stage) = (&mut self.execution, &mut self.node.execution);
+    fn serve(&mut self, it: &mut Iteration) {
+        let (thread, stage) = (&mut self.gateway, &mut self.node.gateway);
         if thread.due() > it.now {
             return;
         }
@@ -154,18 +169,63 @@ impl Process {
             }
             stage.step(reading, input);
         }
-        while let Some(batch) = thread.next_batch(it.now) {
+        while let Some(batch) = thread.batches.next(it.now) {
+            stage.take(reading, batch);
+        }
+        if let Some(batch) = stage.poll(reading, it.rule_out, it.effects) {
+            let wakes = batch.is_urgent();
+            self.from_gateway.push(batch, wakes, it);
+        }
+        it.has_answered = !stage.is_held_up();
+        thread.next_turn = Time::MAX;
+    }
+
+    fn replicate(&mut self, it: &mut Iteration) {
+        let (thread, stage) = (&mut self.replication, &mut self.node.replication);
+        if thread.due() > it.now {
+            return;
+        }
+        let reading = it.clock.read(it.now);
+        while let Some(batch) = thread.batches.next(it.now) {
+            stage.take(reading, batch);
+        }
+        if !stage.is_held_up() {
+            it.had_input |= !thread.inbox.is_empty();
+            thread.inbox.drain(..).for_each(|input| stage.step(reading, input));
+            if let Some(batch) = stage.poll(reading, it.effects) {
+                self.execution.batches.push(batch, true, it);
+            }
+        }
+        thread.next_turn = it.next_turn(stage.wake_at());
+    }
+
+    fn execute(&mut self, it: &mut Iteration) {
+        if self.execution_due() > it.now {
+            return;
+        }
+        let (thread, stage) = (&mut self.execution, &mut self.node.execution);
+        let reading = it.clock.read(it.now);
+        it.had_input |= !thread.inbox.is_empty();
+        thread.inbox.drain(..).for_each(|input| stage.step(reading, input));
+        while let Some(batch) = self.from_gateway.next(it.now) {
+            stage.take_from_gateway(reading, batch);
+        }
+        while let Some(batch) = thread.batches.next(it.now) {
             stage.take(reading, batch);
         }
         for scope in [Scope::Intake, Scope::Full] {
-            let batch = stage.poll(reading, it.wall_clock, scope, it.effects);
-            self.replication.batches.extend(batch.map(|batch| (it.arrival(), batch)));
+            if let Some(batch) = stage.poll(reading, it.wall_clock, scope, it.effects) {
+                self.replication.batches.push(batch, true, it);
+            }
             if it.has_halted() {
                 return;
             }
+            if let Some(batch) = stage.hand_over_to_gateway() {
+                let wakes = batch.is_urgent();
+                self.gateway.batches.push(batch, wakes, it);
+            }
         }
-        it.has_answered = !stage.is_held_up();
-        if it.has_answered {
+        if !stage.is_held_up() {
             stage.note_turn(self.turn_takes);
             thread.hung_until = it.now + self.turn_takes;
         }

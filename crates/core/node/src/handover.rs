@@ -1,4 +1,4 @@
-//! The batches that a node's two stages hand to each other. They share nothing else.
+//! The batches that replication and execution hand to each other. They share nothing else.
 //!
 //! Invariant: batches arrive in order, and none is lost unless the process ends. Each brings a
 //! [`View`] that is at least as new as its items, and the view is applied first. So execution acts
@@ -74,7 +74,7 @@ pub(crate) struct Committed {
 pub struct ToReplication {
     /// The `made_at` of the last batch that execution has taken.
     pub(crate) echo: Time,
-    /// The batch's number, if calls have arrived since the last one.
+    /// The latest round in which calls have arrived, if any have since the last batch.
     pub(crate) arrivals: Option<Round>,
     pub(crate) has_calls: bool,
     /// For each group.
@@ -89,7 +89,7 @@ pub(crate) enum Order {
     Health(GroupId, ExecutionHealth),
     Ask(CallId, Question),
     ProveLoss(Proof),
-    /// An input that was given to execution, which takes no other until it has been answered.
+    /// An input that was given to the gateway, which takes no other until it has been answered.
     Input(Input),
 }
 
@@ -115,7 +115,7 @@ pub(crate) struct Demand {
     pub wants_applied: bool,
 }
 
-/// Names the calls that arrived between two batches for replication. Later calls have greater ones.
+/// Names the calls that arrived between two of the gateway's batches. Later calls have greater ones.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) struct Round(pub u64);
 

@@ -46,20 +46,17 @@ pub enum Input {
 }
 
 impl Input {
-    /// Whether it is for replication, and decides whether the calls that follow it are taken. It goes
-    /// by way of execution, to keep its place among them.
-    pub(crate) fn affects_later_calls(&self) -> bool {
-        matches!(self, Self::Stop | Self::Maintenance(_))
+    /// Whether to give it to the [`crate::GatewayStage`]. `Stop` and `Maintenance` are for replication, but decide
+    /// whether the calls that follow them are taken. They go by way of the gateway, to keep their place among those.
+    pub fn is_for_the_gateway(&self) -> bool {
+        matches!(self, Self::Call(..) | Self::Abandon(_) | Self::Stop | Self::Maintenance(_))
     }
 
-    /// Whether to give it to the [`crate::ExecutionStage`]. Either stage takes any input, but may only pass
-    /// it on.
+    /// Whether to give it to the [`crate::ExecutionStage`]. Replication takes those that are for neither.
     pub fn is_for_execution(&self) -> bool {
         use Done::{ArchiveRead, Archived, LookedUp, Offloaded};
-        use Input::{Abandon, Call, Cut, Disk, StandbyCut, Upgrade, Verify};
-        matches!(self, Call(..) | Abandon(_) | Cut(_) | StandbyCut(_) | Verify(_) | Upgrade(_))
-            || matches!(self, Self::StandbyReport(_))
-            || self.affects_later_calls()
+        use Input::{Cut, Disk, StandbyCut, StandbyReport, Upgrade, Verify};
+        matches!(self, Cut(_) | StandbyCut(_) | StandbyReport(_) | Verify(_) | Upgrade(_))
             || matches!(self, Disk(Archived(..) | LookedUp(_) | ArchiveRead(_) | Offloaded(_)))
     }
 }

@@ -1,4 +1,4 @@
-//! [`Node`], which is its two stages.
+//! [`Node`], which is its three stages.
 //!
 //! The witness is a node too. It has no replicas of the ledger, and does not use its gateway.
 
@@ -7,12 +7,13 @@ use replication::{Replicator, Signer, SitesKey, Start, Topology};
 use service::Status;
 
 use crate::disk::Stored;
-use crate::{Config, ExecutionStage, ReplicationStage, RunSideBySide, Time, group};
+use crate::{Config, ExecutionStage, GatewayStage, ReplicationStage, RunSideBySide, Time, group};
 
-/// The stages may run on one thread or on two, at any pace.
+/// The stages may run on one thread or on several, at any pace.
 pub struct Node {
     pub replication: ReplicationStage,
     pub execution: ExecutionStage,
+    pub gateway: GatewayStage,
 }
 
 impl Node {
@@ -42,15 +43,16 @@ impl Node {
         let key = SitesKey(config.placement.sites_key());
         replicator.sign_with(Signer { key, ledger: config.ledger_id });
         let (replication, view) = ReplicationStage::new(replicator, config.tuning.clone(), now);
-        let execution = ExecutionStage::new(
-            config,
+        let mut execution = ExecutionStage::new(
+            config.clone(),
             incarnation,
             stored.checkpoints,
             view,
             run_side_by_side,
             now,
         );
-        Self { replication, execution }
+        let gateway = GatewayStage::new(config, incarnation, execution.link_gateway(), now);
+        Self { replication, execution, gateway }
     }
 
     pub fn status(&self) -> Status {

@@ -26,9 +26,8 @@ pub(crate) struct ReplicatorProxy {
     positions: Vec<Positions>,
     logs: Vec<Log>,
     orders: Vec<Order>,
-    /// The round of the calls that arrive now, and whether any has.
-    round: Round,
-    has_arrivals: bool,
+    /// The latest round in which calls have arrived, if replication has yet to hear of it.
+    arrivals: Option<Round>,
     /// The `made_at` that replication was last told of.
     echoed: Time,
     /// How many bytes of one log replication hands over before it waits to hear that they were taken.
@@ -70,8 +69,7 @@ impl ReplicatorProxy {
             logs: positions.iter().map(log).collect(),
             positions,
             orders: Vec::new(),
-            round: Round(1),
-            has_arrivals: false,
+            arrivals: None,
             echoed: made_at,
             window_bytes,
         }
@@ -117,10 +115,9 @@ impl ReplicatorProxy {
         self.orders.push(order);
     }
 
-    /// Called as a call arrives. Replication will give the round a ping that it sends after that.
-    pub fn round_of_arrival(&mut self) -> Round {
-        self.has_arrivals = true;
-        self.round
+    /// Replication will give the round a ping that it sends after this.
+    pub fn note_arrivals(&mut self, round: Round) {
+        self.arrivals = Some(round);
     }
 
     /// Says whether a checkpoint waits for an entry with [`Self::applied`].
@@ -135,14 +132,14 @@ impl ReplicatorProxy {
                 || demand.bytes_taken - told.bytes_taken > self.window_bytes / 2
         };
         let is_due = !self.orders.is_empty()
-            || self.has_arrivals
+            || self.arrivals.is_some()
             || self.made_at >= self.echoed + HAND_OVER_EVERY
             || self.logs.iter().any(is_awaited);
         if !is_due {
             return None;
         }
-        let arrivals = mem::take(&mut self.has_arrivals).then_some(self.round);
-        (self.round.0, self.echoed) = (self.round.0 + 1, self.made_at);
+        let arrivals = self.arrivals.take();
+        self.echoed = self.made_at;
         self.logs.iter_mut().for_each(|log| log.told = log.demand);
         let demands = self.logs.iter().map(|log| log.demand).collect();
         let items = mem::take(&mut self.orders);

@@ -1,4 +1,4 @@
-//! Scripts in which one of a node's two stages hangs, or hears late from the other.
+//! Scripts in which one of a node's stages hangs, or hears late from another.
 
 use node::{Input, Tuning};
 use replication::Maintenance;
@@ -15,6 +15,7 @@ use crate::world::World;
 scripts![
     execution_of_a_leader_hangs,
     replication_of_a_gateway_hangs,
+    gateway_of_a_leader_hangs,
     revocation_comes_with_a_drain,
     leaders_change_while_batches_are_on_their_way,
 ];
@@ -26,6 +27,18 @@ fn execution_of_a_leader_hangs(world: &mut World) {
     world.run(*stage_lead + replication.failure_timeout + ms(80));
     check!(!world.replicator(B1.id()).is_alive(A1.id()), "a1 still looks healthy");
     world.expect_service_at(DATA - A1);
+}
+
+/// If the other stages went on, its peers would take it for healthy, and the gateway's queue would grow without end.
+fn gateway_of_a_leader_hangs(world: &mut World) {
+    world.hang(A1, Stage::Gateway, ms(5000));
+    let tuning = &world.setup.tuning;
+    let leads = tuning.gateway_lead() + tuning.stage_lead;
+    world.run(leads + tuning.replication.failure_timeout + ms(80));
+    check!(!world.replicator(B1.id()).is_alive(A1.id()), "a1 still looks healthy");
+    world.expect_service_at(DATA - A1);
+    world.wait(5000..=5100);
+    world.expect_service_at(A1);
 }
 
 /// Its routes are from before the pause, and the caller's certificate may have been revoked since.
@@ -47,7 +60,7 @@ fn revocation_comes_with_a_drain(world: &mut World) {
     let replay = Call::Transfer(world.clients.workload.probe_transfer(P0));
     let first = world.call(A3.id(), Caller::Operator, replay.clone());
     world.reach("the transfer has a reply", |world| world.clients.reply(first).is_some());
-    world.hang(A3, Stage::Execution, ms(5));
+    world.hang(A3, Stage::Gateway, ms(5));
     let mut revoked = Vec::new();
     for _ in 0..2 {
         revoked.push(world.call(A3.id(), Caller::Operator, replay.clone()));

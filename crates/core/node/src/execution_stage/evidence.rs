@@ -20,7 +20,7 @@ impl ExecutionStage {
         let ledgers = self.replicas.values().map(Replica::ledger);
         let own = ledgers.map(|ledger| (ledger.id(), ledger.epoch(), ledger.archive_end()));
         if self.resumption.hear_standby(report, own, self.outbox.now) {
-            self.outbox.proof = Some(Proof::Standby);
+            self.prove_loss(Proof::Standby);
         }
     }
 
@@ -55,12 +55,8 @@ impl ExecutionStage {
         }
     }
 
-    /// Must be called before the gateway starts any call.
-    pub(super) fn follow_evidence(&mut self) {
-        if let Some(proof) = self.outbox.proof.take() {
-            self.has_proved_a_loss = true;
-            self.replicator.order(Order::ProveLoss(proof));
-        }
-        self.gateway.set_service(self.service(), &self.config, &mut self.outbox);
+    pub(super) fn prove_loss(&mut self, proof: Proof) {
+        self.has_proved_a_loss = true;
+        self.replicator.order(Order::ProveLoss(proof));
     }
 }

@@ -1,49 +1,44 @@
-//! Dispatches each call, message and disk result to the part of the node that handles it.
+//! Dispatches each message and disk result to the part of the node that handles it.
 
 use ledger::{AuditLog, CallRef, Command, Executor, Partition, PartitionId};
-use replication::{Location, LogId, NodeId};
-use service::{Call, Caller, Reply, RetryReason};
+use replication::{LogId, NodeId};
 
 use super::fetches::WantedFetch;
 use super::{ExecutionStage, hosted};
 use crate::disk::{Done, Job, LookupResult};
-use crate::handover::{News, Order, Question};
-use crate::message::{EpochGoals, Message, Progress, Response, gateway_of};
+use crate::gateway_handover::GatewayNews;
+use crate::handover::News;
+use crate::message::{
+    EpochGoals, Message, Progress, Response, first_origin, gateway_of, scattered,
+};
+use crate::outbox::Barriers;
 use crate::proxy::ReplicatorProxy;
-use crate::{CallId, CheckValue, Effect, Input, Time, ToExecution, group};
+use crate::{Effect, Input, Time, ToExecution, group};
 
 impl ExecutionStage {
-    /// Takes one input. Call [`Self::poll`] after any number of steps, to get their effects.
+    /// Takes an input that [is for execution](Input::is_for_execution). Call [`Self::poll`] after any number of steps, to get their effects.
     pub fn step(&mut self, now: Time, input: Input) {
         self.outbox.now = now;
-        if let Input::Abandon(calls) = input {
-            self.abandon(calls);
-        } else if let Some(deferred) = &mut self.deferred {
-            deferred.push((now, input));
-        } else if input.is_for_execution() && !input.affects_later_calls() {
-            self.input(input);
-        } else {
-            self.replicator.order(Order::Input(input));
-            self.deferred = Some(Vec::new());
-        }
+        self.input(input);
     }
 
     /// Takes replication's next batch. A poll must follow.
     pub fn take(&mut self, now: Time, batch: ToExecution) {
         self.outbox.now = now;
+        let incarnation = self.replicator.incarnation();
         let items = self.replicator.take(batch);
+        // A process that was reverted with its memory would otherwise take the barriers that it replays for new ones.
+        if self.replicator.incarnation() != incarnation {
+            let first = first_origin(self.config.me, scattered(self.replicator.incarnation()));
+            self.outbox.barriers = Barriers::new(first);
+        }
         self.fallbacks.follow_grant(&self.replicator, &mut self.outbox);
-        self.gateway.follow(&self.replicator, &mut self.outbox);
         for news in items {
             match news {
                 News::Committed(group, entry) => self.replicator.push_committed(group, entry),
                 News::Message(from, message) => self.receive(from, message),
                 News::Input(input) => self.input(input),
-                News::InputTaken => {
-                    let deferred = self.deferred.take().into_iter().flatten();
-                    deferred.for_each(|(arrived, input)| self.step(arrived, input));
-                    self.outbox.now = now;
-                }
+                News::InputTaken => self.gateway.news.push(GatewayNews::InputTaken),
                 News::Fetched(ledger, position) => self.fetched(*ledger, position),
                 News::Fetch { partition, from, may_defer_history } => {
                     self.state_transfers.begin(partition, now);
@@ -51,34 +46,27 @@ impl ExecutionStage {
                 }
                 News::Hold(partition) => self.outbox.disk(Job::Hold(partition)),
                 News::Release(partition) => self.leaving.push(partition),
-                News::Reply(call, reply) => self.outbox.effects.push(Effect::reply(call, reply)),
+                News::Reply(call, reply) => {
+                    self.gateway.news.push(GatewayNews::Reply(call, reply.into()))
+                }
                 News::Overview(call, overview, reply) => {
                     let status = self.status(*overview, self.replicator.topology());
-                    self.outbox.effects.push(Effect::reply(call, reply(status.into())));
+                    self.gateway.news.push(GatewayNews::Reply(call, reply(status.into()).into()));
                 }
             }
         }
     }
 
-    /// The gateway has not seen these calls, so it cannot keep their deadline.
-    pub(super) fn refuse_overdue_deferred_calls(&mut self) {
-        let (outbox, deadline) = (&mut self.outbox, self.config.tuning.call_deadline);
-        let Some(deferred) = &mut self.deferred else { return };
-        deferred.retain(|(arrived, input)| match input {
-            Input::Call(id, ..) if outbox.now >= *arrived + deadline => {
-                let refusal = Reply::Retry(RetryReason::Overloaded);
-                outbox.effects.push(Effect::reply(*id, refusal));
-                false
-            }
-            _ => true,
-        });
-    }
-
     fn input(&mut self, input: Input) {
         match input {
-            Input::Call(id, caller, call, check) => self.call(id, caller, call, check),
-            Input::Abandon(calls) => self.abandon(calls),
-            Input::Reconnected(peer) => self.gateway.reconnected(peer, &self.outbox),
+            Input::Reconnected(peer) => {
+                let outbox = &self.outbox;
+                let uses_peer = |&it: &PartitionId| {
+                    outbox.leader(it) == Some(peer) || outbox.nearest[it.index()] == Some(peer)
+                };
+                let partitions = self.config.placement.all().filter(uses_peer).collect();
+                self.gateway.news.push(GatewayNews::Reconnected(partitions));
+            }
             Input::Cut(tag) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Cut(tag)),
             Input::StandbyCut(tag) => {
                 self.outbox.log(AuditLog::ADMIN_PARTITION, Command::StandbyCut(tag))
@@ -92,62 +80,21 @@ impl ExecutionStage {
                 let counts = !replicator.is_draining() || replicator.is_out_for_slowness();
                 reserve.announce(space, counts, replicator.topology(), outbox)
             }
-            other => unreachable!("replication keeps {other:?} for itself"),
+            other => unreachable!("{other:?} is for another stage"),
         }
     }
 
-    /// This is never deferred, because the next poll could start the calls.
-    fn abandon(&mut self, mut calls: Vec<CallId>) {
-        calls.sort_unstable_by_key(|call| call.0);
-        if let Some(deferred) = &mut self.deferred {
-            deferred.retain(|(_, input)| match *input {
-                Input::Call(id, ..) if calls.binary_search_by_key(&id.0, |it| it.0).is_ok() => {
-                    let reply = Reply::Retry(RetryReason::OutcomeUnknown);
-                    self.outbox.effects.push(Effect::reply(id, reply));
-                    false
-                }
-                _ => true,
-            });
-        }
-        self.gateway.abandon(&calls, &mut self.outbox);
-    }
-
-    fn call(&mut self, id: CallId, caller: Caller, call: Call, check: CheckValue) {
-        let reply = match call {
-            // The gateway checks the other calls.
-            Call::Status | Call::ChangeMachines(_) if !caller.may(call.operation()) => {
-                Reply::Forbidden
-            }
-            Call::Status => return self.replicator.order(Order::Ask(id, Question::Status)),
-            Call::ChangeMachines(change) => {
-                return self.replicator.order(Order::Ask(id, Question::ChangeMachines(change)));
-            }
-            _ if self.replicator.is_retired() => Reply::Retry(RetryReason::Draining),
-            _ if self.replicator.topology().location(self.config.me) == Location::Witness => {
-                Reply::Retry(RetryReason::Witness)
-            }
-            // A drained node still serves backups, which would otherwise stay out of the audit log.
-            _ if self.replicator.is_draining() && !matches!(call, Call::Note(_)) => {
-                Reply::Retry(RetryReason::Draining)
-            }
-            _ if CheckValue::of_call(&call) != check => {
-                tracing::warn!("refused a corrupt call; check this machine's memory");
-                Reply::Retry(RetryReason::OutcomeUnknown)
-            }
-            call => {
-                let Self { gateway, replicator, config, outbox, .. } = self;
-                let round = || replicator.round_of_arrival();
-                return gateway.call(id, caller, call, round, config, outbox);
-            }
-        };
-        self.outbox.effects.push(Effect::reply(id, reply));
+    /// Whether this node takes no message, even from its own gateway or for it.
+    pub(super) fn is_deaf(&self) -> bool {
+        self.replicator.is_retired() || self.replicator.holds_lost_commits()
     }
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
+        if self.is_deaf() {
+            return;
+        }
         let Self { replicator, replicas, outbox, .. } = self;
         match message {
-            // This holds for its own gateway's requests too.
-            _ if replicator.is_retired() || replicator.holds_lost_commits() => {}
             Message::Replication(_) => unreachable!("replication keeps its packets for itself"),
             Message::Commands(partition, batch, check) => {
                 let batch = (partition, batch, check);
@@ -157,6 +104,10 @@ impl ExecutionStage {
             }
             // They are taken in the poll, where their cache misses overlap.
             Message::Queries(messages) => outbox.local.extend(messages.into_iter().map(Into::into)),
+            // The gateway compares the check value.
+            Message::Response(origin, it, check) if !matches!(it, Response::Barrier(_)) => {
+                outbox.responses.push((origin, it, check))
+            }
             // The machine that is at fault may be the other one, so this one does not halt.
             _ if message.is_corrupt_query() => {
                 tracing::warn!("dropped a corrupt request or response; check the machines' memory")
@@ -208,10 +159,8 @@ impl ExecutionStage {
             Message::Response(barrier, Response::Barrier(epoch), _) => {
                 outbox.barrier_committed(barrier, epoch)
             }
-            Message::Response(origin, response, _) => {
-                self.gateway.on_response(origin, response, outbox)
-            }
-            Message::FeedNews(partition, news) => self.gateway.live_feeds.take(partition, news),
+            Message::Response(..) => unreachable!("it has gone to the gateway"),
+            Message::FeedNews(of, news) => self.gateway.news.push(GatewayNews::Feeds(of, news)),
             Message::DiskSpace(it) => self.reserve.heard(from, it, replicator.topology(), outbox),
             Message::History(status) => self.offloading.heard(from, status, outbox.now),
             Message::Copying(progress) => self.state_transfers.heard(from, progress, outbox.now),

@@ -1,9 +1,10 @@
-//! The stage of a node that knows the ledger: the gateway, the replicas' execution, and the making of
+//! The stage of a node that knows the ledger: the replicas' execution, and the making of
 //! entries. `step` and `take` hand each input to the part that it is for, and `poll` runs the parts
 //! and collects their effects.
 
 mod evidence;
 mod fetches;
+mod gateway_link;
 mod hosted_partitions;
 mod inputs;
 mod poll;
@@ -14,11 +15,11 @@ use ledger::{BackupCut, Epoch, Executor, Partition, PartitionId, Rules, Timestam
 use replication::{Overview, Topology};
 use service::Status;
 
+use self::gateway_link::GatewayLink;
 pub use self::poll::Scope;
 use crate::clocks::{CachedClocks, Clocks, UncheckedSteps};
 use crate::disk::Checkpoint;
 use crate::exchange::Exchange;
-use crate::gateway::{FullQueues, Gateway};
 use crate::offloader::Offloading;
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
@@ -27,13 +28,11 @@ use crate::reserve::Reserve;
 use crate::resumption::Resumption;
 use crate::status::{self, StateTransfers};
 use crate::utilisation::Utilisation;
-use crate::{Config, Input, Time, ToExecution, Tuning, fallback_tracker};
+use crate::{Config, Time, ToExecution, Tuning, fallback_tracker};
 
 pub struct ExecutionStage {
     config: Config,
     replicator: ReplicatorProxy,
-    /// While replication has yet to take an input, those that came after it, with their times.
-    deferred: Option<Vec<(Time, Input)>>,
     replicas: Replicas,
     /// The latest rules that other nodes have reported while this one had no replica.
     reported_rules: Option<Rules>,
@@ -47,7 +46,7 @@ pub struct ExecutionStage {
     announced: Epoch,
     /// The partitions that have moved off this node, and whose replicas have yet to be dropped.
     leaving: Vec<PartitionId>,
-    gateway: Gateway,
+    gateway: GatewayLink,
     resumption: Resumption,
     /// Whether this node has itself found a proof of a loss, which replication's view may not show yet.
     has_proved_a_loss: bool,
@@ -94,7 +93,6 @@ impl ExecutionStage {
         }
         Self {
             replicator,
-            deferred: None,
             replicas,
             reported_rules: None,
             run_side_by_side,
@@ -104,7 +102,7 @@ impl ExecutionStage {
             unchecked_steps: UncheckedSteps::default(),
             announced: Epoch::default(),
             leaving: Vec::new(),
-            gateway: Gateway::new(&config, incarnation),
+            gateway: GatewayLink::default(),
             resumption: Resumption::new(
                 config.placement.all().count(),
                 config.tuning.await_followers_for,
@@ -187,11 +185,6 @@ impl ExecutionStage {
     /// Reports how long the caller has just spent in this stage, which has no clock to tell.
     pub fn note_turn(&mut self, took: Time) {
         self.utilisation.note_turn(took);
-    }
-
-    /// The calls that should be refused before they reach this stage, as of the last poll.
-    pub fn full_queues(&mut self) -> FullQueues {
-        self.gateway.full_queues(&self.config, self.outbox.now)
     }
 
     pub fn ledger_id(&self) -> u128 {

@@ -1,21 +1,23 @@
 //! One iteration of the execution stage: the order in which its parts run, after the inputs have been taken.
 
+use std::borrow::Borrow;
 use std::mem;
 
-use ledger::Timestamp;
+use ledger::{PartitionId, Timestamp};
 use replication::{Location, NodeSet};
 use smallvec::SmallVec;
 
 use super::ExecutionStage;
 use crate::disk::Job;
+use crate::gateway_handover::GatewayNews;
 use crate::handover::Order;
 use crate::replica::{self, Halt, Replica};
-use crate::{Effect, Message, Time, ToReplication, group};
+use crate::{Effect, Message, Query, Time, ToReplication, group};
 
 /// How much of the stage a poll runs.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Scope {
-    /// Only the gateway and the leaders, which take little time. What they send is then on its way while
+    /// Only the requests and the leaders, which take little time. What they send is then on its way while
     /// the replicas execute. Such a poll never replaces a full one.
     Intake,
     Full,
@@ -48,13 +50,14 @@ impl ExecutionStage {
                 }
             }
         }
-        self.replicator.hand_over(!self.gateway.is_idle())
+        // Without a batch, replication pauses too.
+        (!self.awaits_the_gateway()).then(|| self.replicator.hand_over(self.gateway.has_calls))?
     }
 
-    /// Whether the view was too old at the last poll, which then started and answered nothing. The
-    /// routes may be from before a pause, in which the callers' certificates were revoked.
+    /// Whether the last poll did nothing, because the view was too old or the gateway too far behind.
     pub fn is_held_up(&self) -> bool {
         self.outbox.now > self.replicator.made_at() + self.config.tuning.stage_lead
+            || self.awaits_the_gateway()
     }
 
     fn iterate(&mut self, now: Time, wall_clock: Timestamp, scope: Scope) -> Result<(), Halt> {
@@ -177,20 +180,14 @@ impl ExecutionStage {
         Ok(has_proposed)
     }
 
-    /// Notices changes of leader, and has the requests that may have been lost sent again.
+    /// The gateway's view shows each change of leader, and it then sends again what may have been lost.
     fn follow_routes(&mut self) {
-        let mut changed = Vec::new();
         for partition in self.config.placement.all() {
-            let route = self.replicator.route(group(partition));
-            if mem::replace(&mut self.outbox.routes[partition.index()], route) != route {
-                changed.push(partition);
-            }
+            self.outbox.routes[partition.index()] = self.replicator.route(group(partition));
         }
-        self.gateway.leaders_changed(&changed, self.outbox.now);
     }
 
     fn tick(&mut self) {
-        self.refuse_overdue_deferred_calls();
         self.next_tick = self.outbox.now + self.config.tuning.tick;
         self.clocks.expire(self.outbox.now);
         let times = self.replicas.values().map(|replica| replica.ledger().time());
@@ -213,14 +210,16 @@ impl ExecutionStage {
             replicas.values().for_each(|replica| self.exchange.goals.raise(replica.goals()));
             let changed =
                 self.exchange.tick(replicas, replicator, &mut self.clocks, &config.tuning, outbox);
-            self.gateway.nearest_changed(&changed, outbox);
+            if !changed.is_empty() {
+                self.gateway.news.push(GatewayNews::NearestChanged(changed));
+            }
             self.fallbacks.tick(replicas, replicator, &self.state_transfers, outbox);
             if let Some(settings) = &config.tuning.offloading {
                 self.offloading.tick(settings, config.ledger_id, replicas, replicator, outbox);
             }
         }
         outbox.barriers.expire(outbox.now.saturating_sub(config.tuning.call_deadline));
-        self.gateway.tick(config, outbox);
+        self.gateway.news.push(GatewayNews::Tick(outbox.now));
         self.state_transfers.announce(replicator.topology(), outbox);
         self.checkpoint();
     }
@@ -252,33 +251,32 @@ impl ExecutionStage {
         }
     }
 
-    /// Lets the cache misses of this node's requests to its own replicas overlap.
-    fn prefetch(&self, len: usize) {
-        let requests = self.outbox.local.iter().take(len).filter_map(|message| match message {
-            Message::Request(partition, request, _) => Some((*partition, &request.query)),
-            _ => None,
-        });
+    /// Lets the cache misses of these requests to this node's replicas overlap.
+    pub(super) fn prefetch(
+        &self,
+        requests: impl Iterator<Item = (PartitionId, impl Borrow<Query>)>,
+    ) {
         let mut requests: SmallVec<[_; 64]> = requests.collect();
         requests.sort_unstable_by_key(|&(partition, _)| partition);
         for of_one in requests.chunk_by(|one, other| one.0 == other.0).filter(|it| it.len() > 1) {
             if let Some(replica) = self.replicas.get(&of_one[0].0) {
-                replica.prefetch(of_one.iter().map(|&(_, query)| query));
+                replica.prefetch(of_one.iter().map(|(_, query)| query.borrow()));
             }
         }
     }
 
-    /// Starts queued calls and delivers this node's messages to itself, until neither is left to
-    /// do, or the budget is spent.
+    /// Delivers this node's messages to itself, until none is left or the budget is spent.
     fn deliver_local(&mut self) {
         loop {
-            self.follow_evidence();
-            self.gateway.start_waiting_calls(&self.config, &mut self.outbox);
             let len = self.outbox.local.len().min(self.local_budget);
             if len == 0 {
                 return;
             }
             self.local_budget -= len;
-            self.prefetch(len);
+            self.prefetch(self.outbox.local.iter().take(len).filter_map(|message| match message {
+                Message::Request(partition, request, _) => Some((*partition, &request.query)),
+                _ => None,
+            }));
             for _ in 0..len {
                 let message =
                     self.outbox.local.pop_front().expect("only this loop removes local messages");

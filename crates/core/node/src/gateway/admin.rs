@@ -8,8 +8,9 @@ use ledger::{
 use serde::Serialize;
 use service::{AUDIT_PAGE_MAX, Caller, Reply, RetryReason};
 
+use crate::gateway::Outbox;
 use crate::message::{Query, Request, Response};
-use crate::outbox::{Outbox, Source};
+use crate::outbox::Source;
 
 #[derive(Serialize)]
 pub(super) enum AdminTask {

@@ -19,8 +19,8 @@ use service::{Caller, Reply};
 
 use super::admin::{AdminTask, Write};
 use super::transfer::TransferTask;
+use crate::gateway::Outbox;
 use crate::message::{Query, Response};
-use crate::outbox::Outbox;
 
 #[derive(Serialize)]
 pub(super) struct FundingTask {

@@ -11,8 +11,9 @@ use serde::Serialize;
 use service::{Finality, MemberReply, Reply, RetryReason};
 
 use super::rationing::{Probe, Ration, Verdict};
+use crate::gateway::Outbox;
 use crate::message::Response;
-use crate::outbox::{Outbox, Staged};
+use crate::outbox::Staged;
 
 #[derive(Default, Serialize)]
 pub(super) struct Logging {
@@ -46,7 +47,16 @@ impl Logging {
         self.is_restarted |= self.has_logged;
     }
 
+    /// An offer counts as logged until it is declined.
+    pub fn note_offer(&mut self) {
+        (self.is_logged, self.has_logged) = (true, true);
+    }
+
     pub fn note_response(&mut self, response: &Response) {
+        // The call has logged nothing else, since that takes responses, and those come after this one.
+        if matches!(response, Response::OfferDeclined) && !self.has_copies {
+            *self = Self::default();
+        }
         self.is_logged &= !response.is_of_execution();
         if matches!(response, Response::Opened(..) | Response::NeedsApproval(_)) {
             self.open_shares = self.open_shares.saturating_sub(1);
@@ -64,7 +74,7 @@ impl Logging {
             outbox.staged.clear();
             return Ok(false);
         }
-        if outbox.is_out_of_space {
+        if outbox.view.is_out_of_space {
             match ration.admit(&outbox.staged, outbox.now) {
                 Verdict::Log => {}
                 Verdict::Refuse => {

@@ -15,8 +15,8 @@ use service::{Call, Caller, Credential, Reply, RetryReason};
 
 use super::task::Task;
 use crate::Sealed;
+use crate::gateway::Outbox;
 use crate::message::{Query, Response};
-use crate::outbox::Outbox;
 
 pub(super) struct OperatorTask {
     pub task: Task,
@@ -40,8 +40,13 @@ impl OperatorTask {
         Self { task, call, mandate, seeks_approval: false.into(), unanswered, credential, revoked }
     }
 
-    pub fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool {
-        *self.seeks_approval && test(AuditLog::ADMIN_PARTITION) || self.task.involves(test)
+    pub fn involves(
+        &self,
+        placement: &ledger::Placement,
+        test: &dyn Fn(PartitionId) -> bool,
+    ) -> bool {
+        *self.seeks_approval && test(AuditLog::ADMIN_PARTITION)
+            || self.task.involves(placement, test)
     }
 
     pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
@@ -89,7 +94,7 @@ impl OperatorTask {
                 self.end_search(None);
             }
             Response::Approval { found: Some(cover), .. } if *self.seeks_approval => {
-                if outbox.doubt.is_some_and(|it| it.may_have_reached(cover.approval.expires)) {
+                if outbox.view.doubt.is_some_and(|it| it.may_have_reached(cover.approval.expires)) {
                     return Some(self.task.give_up(RetryReason::ClocksInDoubt));
                 }
                 self.take(*cover)?
@@ -148,7 +153,6 @@ impl OperatorTask {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Time;
     use crate::gateway::admin::AdminTask;
 
     #[test]
@@ -158,7 +162,7 @@ mod tests {
         let mut task =
             OperatorTask::new(inner, Call::Status, Attribution::default(), Credential::default());
         task.revoked.corrupt().insert(Voter { name: Default::default(), key: None });
-        let outbox = &mut Outbox::new(replication::NodeId(1), 1, 1, Time::ZERO);
+        let outbox = &mut Outbox::for_tests(replication::NodeId(1));
         task.on_response(Response::NeedsApproval(0), CallRef(0), outbox);
     }
 }

@@ -13,7 +13,7 @@ use ledger::{
 use serde::Serialize;
 use service::{MemberReply, OwnRefusal, Reply, RetryReason};
 
-use crate::outbox::Outbox;
+use crate::gateway::Outbox;
 
 #[derive(Serialize)]
 pub(super) struct OwnAccountTask {
@@ -149,14 +149,13 @@ mod tests {
     use replication::NodeId;
 
     use super::*;
-    use crate::Time;
 
     #[test]
     fn a_late_report_of_a_lifted_block_does_not_pass_for_the_new_one() {
         let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
         let (member, account) = (7.try_into().unwrap(), 1.try_into().unwrap());
         let mut task = OwnAccountTask::block(member, account, None, &placement);
-        let mut outbox = Outbox::new(NodeId(0), 1, 1, Time::ZERO);
+        let mut outbox = Outbox::for_tests(NodeId(0));
         let mut hear = |change, tried| task.on_change(change, Some(tried), CallRef(0), &mut outbox);
         assert_eq!(hear(OwnChange::Stale(2), 0), None);
         assert_eq!(hear(OwnChange::Made, 1), None);
@@ -173,8 +172,7 @@ mod tests {
         let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
         let (member, account) = (7.try_into().unwrap(), 1.try_into().unwrap());
         let mut task = OwnAccountTask::block(member, account, None, &placement);
-        let (mut outbox, mut revision, mut blocks) =
-            (Outbox::new(NodeId(0), 1, 1, Time::ZERO), 0, 0);
+        let (mut outbox, mut revision, mut blocks) = (Outbox::for_tests(NodeId(0)), 0, 0);
         loop {
             let tried = task.revision.unwrap();
             let change = if tried == revision {

@@ -14,8 +14,8 @@ use ledger::{
 use service::{Credential, ProposalCall, Reply, accounts_of_act};
 
 use crate::Sealed;
+use crate::gateway::Outbox;
 use crate::message::{Query, Response};
-use crate::outbox::Outbox;
 
 pub(super) struct ProposalTask {
     call: Sealed<ProposalCall>,
@@ -119,7 +119,6 @@ impl ProposalTask {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Time;
 
     #[test]
     fn a_proposals_acts_are_not_parsed_before_it_has_its_turn() {
@@ -129,7 +128,7 @@ mod tests {
             ProposalCall::Step(Default::default(), ProposalStep::Propose { acts, seconds: 1 });
         let mut task = ProposalTask::new(call, Credential::default(), &placement);
         assert!(task.unchecked.is_empty());
-        task.start(CallRef(0), &mut Outbox::new(replication::NodeId(1), 1, 1, Time::ZERO));
+        task.start(CallRef(0), &mut Outbox::for_tests(replication::NodeId(1)));
         assert_eq!(task.unchecked.len(), 1);
     }
 
@@ -142,6 +141,6 @@ mod tests {
         let call = ProposalCall::Step(Default::default(), step);
         let mut task = ProposalTask::new(call, Credential::default(), &placement);
         *task.revoked.corrupt() = Some(BTreeSet::new());
-        task.start(CallRef(0), &mut Outbox::new(replication::NodeId(1), 1, 1, Time::ZERO));
+        task.start(CallRef(0), &mut Outbox::for_tests(replication::NodeId(1)));
     }
 }

@@ -13,8 +13,9 @@ use ledger::{
 use service::NoteClass;
 
 use crate::Time;
+use crate::gateway::Outbox;
 use crate::message::{Query, Response};
-use crate::outbox::{Outbox, Staged};
+use crate::outbox::Staged;
 
 /// What operators' acts may add to the archives at once. Half of it is kept for the urgent ones.
 const RATION_BYTES: u64 = 8 << 20;
@@ -212,7 +213,7 @@ mod tests {
             let (id, attribution) = (TransferId(1), Default::default());
             let note = Note { id, attribution, kind: kind.into(), what: "".into() };
             let command = Command::Note(CallRef(0), note.into(), ArchiveOffset(0));
-            let mut outbox = Outbox::new(replication::NodeId(0), 1, 1, Time::ZERO);
+            let mut outbox = Outbox::for_tests(replication::NodeId(0));
             outbox.log(PartitionId(0), command);
             matches!(ration.admit(&outbox.staged, Time::from_secs(seconds)), Verdict::Log)
         };

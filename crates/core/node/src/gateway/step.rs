@@ -15,9 +15,9 @@ use ledger::{
 use serde::Serialize;
 use service::{Caller, PaymentReply, Reply, RetryReason};
 
-use super::transfer::may_debit;
+use crate::gateway::Outbox;
 use crate::message::{Finding, Query, Request, Response, StepFinding};
-use crate::outbox::Outbox;
+use crate::offer::may_debit;
 
 #[derive(Serialize)]
 pub(super) struct StepTask {
@@ -57,6 +57,11 @@ impl StepTask {
             fresh_after: None,
             needs_barrier: false,
         }
+    }
+
+    /// Says that the call's offer may have been logged.
+    pub fn note_offered(&mut self) {
+        self.has_logged = true;
     }
 
     /// The step's partitions are not known in advance, and no epoch finishes without all of them.
@@ -122,7 +127,7 @@ impl StepTask {
         match **next {
             _ if !self.is_permitted && self.account.is_some() => None,
             Err(ref reply) => Some(reply.clone()),
-            Ok(ref it) if outbox.doubt.is_some_and(|doubt| doubt.concerns_request(it)) => {
+            Ok(ref it) if outbox.view.doubt.is_some_and(|doubt| doubt.concerns_request(it)) => {
                 Some(Reply::Retry(RetryReason::ClocksInDoubt))
             }
             Ok(request) => {

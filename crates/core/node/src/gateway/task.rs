@@ -2,7 +2,7 @@
 
 use ledger::{
     AccountId, AuditLog, CallRef, Command, Confirmation, MemberId, Opening, OpeningBatch,
-    OpeningResult, OwnChange, PartitionId,
+    OpeningResult, OwnChange, PartitionId, Placement,
 };
 use serde::Serialize;
 use service::{
@@ -12,14 +12,16 @@ use service::{
 
 use super::admin::{AdminTask, Write};
 use super::funding::FundingTask;
+use super::offered::OfferedTask;
 use super::operator::OperatorTask;
 use super::own_account::OwnAccountTask;
 use super::proposal::ProposalTask;
 use super::queries::{Accounts, Declines, Feed, HistoryQuery, Lookup, Statement};
 use super::step::StepTask;
 use super::transfer::TransferTask;
+use crate::gateway::Outbox;
 use crate::message::{Query, Response};
-use crate::outbox::Outbox;
+use crate::offer::{Asked, Offer};
 use crate::{Config, Sealed};
 
 /// This many account openings take about as much memory and work as one transfer.
@@ -41,9 +43,9 @@ pub(super) struct Cost {
     pub is_cheap_to_repeat: bool,
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly every task is a transfer")]
 pub(super) enum Task {
-    Transfer(Sealed<TransferTask>),
+    Offered(Sealed<OfferedTask>),
+    Transfer(Box<Sealed<TransferTask>>),
     Balance {
         account: Sealed<AccountId>,
         partition: PartitionId,
@@ -91,7 +93,37 @@ impl Task {
             let task = Self::of(call.clone(), caller, config)?;
             return Ok(Self::Operator(OperatorTask::new(task, call, by, credential).into()));
         }
-        Self::of(call, caller, config)
+        match OfferedTask::new(call, caller, &config.placement) {
+            Ok(task) => Ok(Self::Offered(task.into())),
+            Err(call) => Self::of(call, caller, config),
+        }
+    }
+
+    fn of_chain(task: TransferTask) -> Self {
+        Self::Transfer(Box::new(task.into()))
+    }
+
+    /// Replaces an offer with the ordinary task. `news` is the response that makes that necessary, if one does.
+    fn leave_offer(&mut self, news: Option<&Response>, placement: &Placement) {
+        let Self::Offered(offered) = self else { return };
+        let Offer { caller, ref asked, .. } = offered.offer;
+        let may_be_logged = !matches!(news, Some(Response::OfferDeclined));
+        let mut task = match *asked {
+            Asked::Transfer(transfer) => TransferTask::new(&[transfer], caller, placement),
+            Asked::Begin(ref step) => TransferTask::of_steps(&[**step], caller, placement),
+            Asked::EndHold(id, follow_up) => {
+                let mut task = StepTask::new(id, follow_up, caller, *placement);
+                if may_be_logged {
+                    task.note_offered();
+                }
+                *self = Self::Step(Box::new(task.into()));
+                return;
+            }
+        };
+        if may_be_logged {
+            task.note_offered(news.is_some_and(Response::is_of_execution));
+        }
+        *self = Self::of_chain(task);
     }
 
     fn of_proposal(call: ProposalCall, credential: Credential, config: &Config) -> Self {
@@ -102,11 +134,11 @@ impl Task {
         let placement = &config.placement;
         match call {
             Call::Transfer(_) | Call::Chain(_) => {
-                Ok(Self::Transfer(TransferTask::new(call.transfers(), caller, placement).into()))
+                Ok(Self::of_chain(TransferTask::new(call.transfers(), caller, placement)))
             }
-            Call::PaymentChain(chain) => Ok(Self::Transfer(
-                TransferTask::of_steps(chain.transfers(), caller, placement).into(),
-            )),
+            Call::PaymentChain(chain) => {
+                Ok(Self::of_chain(TransferTask::of_steps(chain.transfers(), caller, placement)))
+            }
             Call::Batch(_) | Call::PaymentBatch(_) => {
                 unreachable!("the API splits a batch into transfers and chains")
             }
@@ -157,7 +189,7 @@ impl Task {
             }
             Call::Payment(call) => Ok(match *call {
                 PaymentCall::Begin(step) => {
-                    Self::Transfer(TransferTask::of_steps(&[step], caller, placement).into())
+                    Self::of_chain(TransferTask::of_steps(&[step], caller, placement))
                 }
                 PaymentCall::FollowUp(id, it) => {
                     Self::Step(Box::new(StepTask::new(id, it, caller, *placement).into()))
@@ -206,6 +238,7 @@ impl Task {
         let small = |work| Cost { size: 1, work, is_cheap_to_repeat: true };
         let bulky = |size| Cost { size, work: size, is_cheap_to_repeat: size == 1 };
         match self {
+            Self::Offered(task) => small(task.unchecked().legs()),
             Self::Transfer(task) => Cost { size: task.len(), ..small(task.legs()) },
             Self::Open { results, .. } => {
                 bulky(1 + results.unchecked().len() / OPENINGS_PER_WEIGHT)
@@ -227,7 +260,7 @@ impl Task {
     /// Whether a lookup shows what has become of its commands. Otherwise it must log them again to
     /// recover from a lost response.
     pub fn can_look_up_its_outcome(&self) -> bool {
-        matches!(self, Self::Transfer(_) | Self::Step(_))
+        matches!(self, Self::Offered(_) | Self::Transfer(_) | Self::Step(_))
             || matches!(self, Self::Operator(it) if it.task.can_look_up_its_outcome())
     }
 
@@ -236,8 +269,12 @@ impl Task {
     }
 
     /// Whether `test` holds for any partition that the task still needs.
-    pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
+    pub fn involves(&self, placement: &Placement, test: impl Fn(PartitionId) -> bool) -> bool {
         match self {
+            Self::Offered(task) => match task.unchecked().partitions() {
+                Some(partitions) => partitions.into_iter().any(test),
+                None => placement.all().any(test),
+            },
             Self::Transfer(task) => task.unchecked().involves(test),
             Self::Balance { partition, .. } => test(*partition),
             Self::Query(query) => query.involves(&test),
@@ -249,13 +286,18 @@ impl Task {
             Self::Step(task) => task.unchecked().involves(test),
             Self::Position(_, partition) => test(*partition),
             Self::OwnAccount(task) => test(task.partition),
-            Self::Operator(task) => task.involves(&test),
+            Self::Operator(task) => task.involves(placement, &test),
         }
     }
 
     /// Sends the task's requests. It is safe to repeat at any step.
     pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
         match self {
+            Self::Offered(task) if task.unchecked().is_sent => {
+                self.leave_offer(None, &outbox.placement);
+                self.start(origin, outbox)
+            }
+            Self::Offered(task) => task.change(|it| it.send(origin, outbox)),
             Self::Transfer(task) => task.change(|it| it.start(origin, outbox)),
             &mut Self::Balance { account, partition } => {
                 outbox.read(partition, origin, Query::Account(*account))
@@ -298,6 +340,16 @@ impl Task {
         caller: Caller,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
+        if let Self::Offered(task) = self {
+            if let reply @ Some(_) = task.reply(&response) {
+                return reply;
+            }
+            self.leave_offer(Some(&response), &outbox.placement);
+            if !matches!(response, Response::Undecided(..) | Response::Paused(..)) {
+                self.start(origin, outbox);
+                return None;
+            }
+        }
         match (self, response) {
             (Self::Transfer(task), response) => {
                 task.change(|it| it.on_response(response, origin, outbox))

@@ -6,10 +6,12 @@ use ledger::{
     AccountReport, AdminAction, ArchiveOffset, Change, Command, Decision, DecisionNotice, Epoch,
     Leg, Outcome, OwnChange, PaymentStep, Placement, Timestamp, Transfer, TransferId,
 };
+use replication::NodeId;
 use service::{Chain, MemberCall, MemberReply, OwnRefusal, PaymentCall};
 
 use super::*;
-use crate::{Message, Tuning};
+use crate::Tuning;
+use crate::outbox::Errand;
 
 const LEADER: Route = Route::Leader { node: NodeId(1), term: 1 };
 
@@ -19,6 +21,25 @@ struct Fixture {
     outbox: Outbox,
 }
 
+/// Starts the calls whose turn it is, and declines their offers.
+fn start(gateway: &mut Gateway, config: &Config, outbox: &mut Outbox) {
+    gateway.start_waiting_calls(config, outbox);
+    for offer in std::mem::take(&mut outbox.offers) {
+        gateway.on_response(offer.origin, Response::OfferDeclined, outbox);
+    }
+}
+
+/// The batches that execution would send to the leader for the gateway's errands.
+fn batches(outbox: &mut Outbox) -> impl Iterator<Item = Vec<Command>> + use<> {
+    let mut execution = crate::outbox::Outbox::new(outbox.me, 1, 1, outbox.now);
+    outbox.hand_to(&mut execution);
+    execution.send_batches();
+    execution.effects.into_iter().filter_map(|effect| match effect {
+        Effect::Send(_, crate::Message::Commands(_, commands, _)) => Some(commands),
+        _ => None,
+    })
+}
+
 impl Fixture {
     fn with_calls(count: u64, route: Route) -> Self {
         let me = NodeId(0);
@@ -26,9 +47,9 @@ impl Fixture {
         let tuning = Tuning { concurrency_min: 1, ..Tuning::default() };
         let (config, mut outbox) = (
             Config { me, ledger_id: 0, placement, begins_with_two_person: false, tuning },
-            Outbox::new(me, 1, 1, Time::ZERO),
+            Outbox::for_tests(me),
         );
-        outbox.routes[0] = route;
+        outbox.view.routes[0] = route;
         let mut gateway = Gateway::new(&config, 1);
         for id in 0..count {
             let call = Call::Balance(1.try_into().unwrap());
@@ -40,9 +61,9 @@ impl Fixture {
     /// Runs until `end`, and returns the reasons given to the calls that were refused.
     fn run_until(&mut self, end: Time) -> Vec<RetryReason> {
         while self.outbox.now < end {
-            self.gateway.start_waiting_calls(&self.config, &mut self.outbox);
+            start(&mut self.gateway, &self.config, &mut self.outbox);
             self.outbox.now += self.config.tuning.tick;
-            self.gateway.tick(&self.config, &mut self.outbox);
+            self.gateway.tick(self.outbox.now, &self.config, &mut self.outbox);
         }
         let reason = |effect| {
             if let Effect::Reply(_, reply) = effect
@@ -74,8 +95,8 @@ fn a_logged_opening_that_is_given_up_has_an_unknown_outcome() {
     let opening = ledger::Opening::new(account, member, Default::default(), Default::default());
     let call = Call::open_accounts(vec![opening.unwrap()]);
     gateway.call(CallId(1), Caller::Operator, call, Round::default, config, outbox);
-    gateway.start_waiting_calls(config, outbox);
-    outbox.routes[0] = Route::NoQuorum;
+    start(gateway, config, outbox);
+    outbox.view.routes[0] = Route::NoQuorum;
     gateway.leaders_changed(&[PartitionId(0)], outbox.now);
     assert_eq!(fixture.run_until(fixture.config.tuning.tick), [RetryReason::OutcomeUnknown]);
 }
@@ -176,9 +197,9 @@ fn a_queue_becomes_full_although_the_nearest_replica_changes_on_every_tick() {
     while fixture.outbox.now < fixture.config.tuning.queue_full() {
         fixture.run_until(fixture.outbox.now + fixture.config.tuning.tick);
         let Fixture { gateway, outbox, .. } = &mut fixture;
-        outbox.nearest[0] = Some(outbox.me);
+        outbox.errands.clear();
         gateway.nearest_changed(&[PartitionId(0)], outbox);
-        assert_eq!(outbox.local.drain(..).count(), 2, "one call asks for its owner and its ID");
+        assert_eq!(outbox.errands.len(), 2, "one call asks for its owner and its ID");
     }
     assert!(fixture.gateway.full_queues(&fixture.config, fixture.outbox.now).refuse(member, &pay));
 }
@@ -187,12 +208,12 @@ fn a_queue_becomes_full_although_the_nearest_replica_changes_on_every_tick() {
 fn a_read_that_each_new_nearest_replica_restarts_still_awaits_a_barrier_and_ends_on_time() {
     let mut fixture = Fixture::with_calls(1, LEADER);
     let Tuning { tick, call_deadline, .. } = fixture.config.tuning;
-    fixture.outbox.nearest[0] = Some(fixture.outbox.me);
     while fixture.outbox.now + tick < call_deadline {
         assert_eq!(fixture.run_until(fixture.outbox.now + tick), []);
         let Fixture { gateway, outbox, .. } = &mut fixture;
         gateway.nearest_changed(&[PartitionId(0)], outbox);
-        assert!(outbox.local.is_empty(), "it has asked a replica that may be behind");
+        let is_read = |it: &Errand| matches!(it, Errand::Read(..));
+        assert!(outbox.errands.iter().all(is_read), "it has asked a replica that may be behind");
     }
     assert_eq!(fixture.run_until(call_deadline), [RetryReason::OutcomeUnknown]);
 }
@@ -253,7 +274,7 @@ fn in_a_lasting_overload_no_call_waits_for_the_queues_deadline() {
                 gateway.call(id, member, pay.clone(), Round::default, config, outbox);
             }
         }
-        gateway.start_waiting_calls(config, outbox);
+        start(gateway, config, outbox);
         (0..30).for_each(|_| {
             gateway.on_response(
                 gateway.calls.oldest(),
@@ -299,7 +320,7 @@ fn the_wait_for_a_leader_is_not_held_against_a_call() {
     let mut fixture = Fixture::with_calls(10, Route::Pending);
     let Tuning { call_deadline, .. } = fixture.config.tuning;
     assert_eq!(fixture.run_until(call_deadline / 2), []);
-    fixture.outbox.routes[0] = LEADER;
+    fixture.outbox.view.routes[0] = LEADER;
     fixture.gateway.leaders_changed(&[PartitionId(0)], fixture.outbox.now);
     assert_eq!(fixture.run_until(call_deadline * 3 / 4), []);
 }
@@ -341,7 +362,7 @@ impl ChainFixture {
         let chain = Chain::new((1..=4).map(|id| transfer(id, 5)).collect()).unwrap();
         let member = Caller::Member(7.try_into().unwrap());
         gateway.call(CallId(0), member, Call::Chain(chain), || round, config, outbox);
-        gateway.start_waiting_calls(config, outbox);
+        start(gateway, config, outbox);
         Self(fixture)
     }
 
@@ -351,11 +372,8 @@ impl ChainFixture {
         for response in responses {
             gateway.on_response(gateway.calls.oldest(), response, outbox);
         }
-        outbox.send_batches();
-        let commands = outbox.effects.drain(..).flat_map(|effect| match effect {
-            Effect::Send(_, Message::Commands(_, commands, _)) => commands,
-            _ => Vec::new(),
-        });
+        outbox.effects.clear();
+        let commands = batches(outbox).flatten();
         let gist = |it: Command| {
             (it.payment().unwrap().widened().step.payment.id.0, matches!(it, Command::Chained(_)))
         };
@@ -365,7 +383,7 @@ impl ChainFixture {
     fn reply_at_deadline(self) -> Reply {
         let Fixture { mut gateway, config, mut outbox } = self.0;
         outbox.now += config.tuning.call_deadline;
-        gateway.tick(&config, &mut outbox);
+        gateway.tick(outbox.now, &config, &mut outbox);
         let Some(Effect::Reply(_, reply)) = outbox.effects.pop() else { panic!("no reply") };
         reply.open()
     }
@@ -397,7 +415,7 @@ fn the_start_of_a_chain_goes_ahead_when_later_lookups_are_dropped() {
     assert_eq!(chain.respond([owner(), unused(1), unused(2), unused(4)]), []);
     let Fixture { gateway, config, outbox } = &mut chain.0;
     outbox.now += config.tuning.resend_after;
-    gateway.tick(config, outbox);
+    gateway.tick(outbox.now, config, outbox);
     assert_eq!(chain.respond([]), [(1, false), (2, true)]);
     assert_eq!(chain.respond([stored(1, 5), stored(2, 5), unused(3)]), [(3, false), (4, true)]);
 }
@@ -408,8 +426,8 @@ fn a_slow_transfer_is_logged_again_only_if_it_may_have_been_lost() {
     let cases: [(News, usize); 6] = [
         (|_, _| {}, 0),
         (|it, outbox| it.nearest_changed(&[PartitionId(0)], outbox), 0),
-        (|it, outbox| it.reconnected(NodeId(2), outbox), 0),
-        (|it, outbox| it.reconnected(NodeId(1), outbox), 4),
+        (|it, _| it.note_lost(&[PartitionId(1)]), 0),
+        (|it, _| it.note_lost(&[PartitionId(0)]), 4),
         (|it, outbox| it.leaders_changed(&[PartitionId(0)], outbox.now), 4),
         (|it, outbox| it.on_response(it.calls.oldest(), Response::Dropped, outbox), 4),
     ];
@@ -420,8 +438,8 @@ fn a_slow_transfer_is_logged_again_only_if_it_may_have_been_lost() {
         let Fixture { gateway, config, outbox } = &mut chain.0;
         news(gateway, outbox);
         outbox.now += config.tuning.resend_after;
-        gateway.tick(config, outbox);
-        gateway.start_waiting_calls(config, outbox);
+        gateway.tick(outbox.now, config, outbox);
+        start(gateway, config, outbox);
         assert_eq!(chain.respond(lookups()).len(), expected, "case {case}");
     }
 }
@@ -445,9 +463,9 @@ fn a_partial_reply_that_would_wait_for_a_ping_is_given_up_at_the_deadline() {
 fn a_transfer_that_was_logged_before_its_route_was_lost_has_an_unknown_outcome() {
     let reply_after = |mut chain: ChainFixture, route| {
         let Fixture { gateway, config, outbox } = &mut chain.0;
-        outbox.routes[0] = route;
+        outbox.view.routes[0] = route;
         gateway.leaders_changed(&[PartitionId(0)], outbox.now);
-        gateway.start_waiting_calls(config, outbox);
+        start(gateway, config, outbox);
         let Some(Effect::Reply(_, reply)) = outbox.effects.pop() else { panic!("no reply") };
         reply.open()
     };
@@ -459,6 +477,42 @@ fn a_transfer_that_was_logged_before_its_route_was_lost_has_an_unknown_outcome()
         let mut chain = ChainFixture::start();
         assert_eq!(chain.respond([owner(), unused(1), unused(2), unused(3), unused(4)]).len(), 4);
         assert_eq!(reply_after(chain, route), Reply::Retry(RetryReason::OutcomeUnknown));
+    }
+}
+
+#[test]
+fn an_offer_has_an_unknown_outcome_unless_it_has_been_declined() {
+    for (is_declined, reason) in
+        [(false, RetryReason::OutcomeUnknown), (true, RetryReason::NoQuorum)]
+    {
+        let mut fixture = Fixture::usual();
+        let Fixture { gateway, config, outbox } = &mut fixture;
+        let (member, pay) = (Caller::Member(7.try_into().unwrap()), Call::Transfer(transfer(1, 5)));
+        gateway.call(CallId(0), member, pay, Round::default, config, outbox);
+        gateway.start_waiting_calls(config, outbox);
+        if is_declined {
+            gateway.on_response(outbox.offers[0].origin, Response::OfferDeclined, outbox);
+        }
+        outbox.view.routes[0] = Route::NoQuorum;
+        gateway.leaders_changed(&[PartitionId(0)], outbox.now);
+        gateway.start_waiting_calls(config, outbox);
+        assert_eq!(fixture.output().1, [Reply::Retry(reason)]);
+    }
+}
+
+#[test]
+fn a_slow_offer_is_logged_by_the_ordinary_steps_only_if_it_has_been_declined() {
+    for is_declined in [false, true] {
+        let mut fixture = Fixture::usual();
+        let Fixture { gateway, config, outbox } = &mut fixture;
+        let (member, pay) = (Caller::Member(7.try_into().unwrap()), Call::Transfer(transfer(1, 5)));
+        gateway.call(CallId(0), member, pay, Round::default, config, outbox);
+        gateway.start_waiting_calls(config, outbox);
+        let origin = outbox.offers.pop().unwrap().origin;
+        fixture.run_until(fixture.config.tuning.resend_after);
+        let responses = is_declined.then_some(Response::OfferDeclined).into_iter();
+        responses.chain([owner(), unused(1)]).for_each(|it| fixture.hear(origin, it));
+        assert_eq!(fixture.output().0.len(), usize::from(is_declined));
     }
 }
 
@@ -496,7 +550,7 @@ impl Fixture {
         gateway.call(CallId(0), caller, call, Round::default, config, outbox);
         let mut cursor = gateway.calls.oldest();
         let newest = std::iter::from_fn(|| Some(gateway.calls.next_from(&mut cursor)?.0)).last();
-        gateway.start_waiting_calls(config, outbox);
+        start(gateway, config, outbox);
         newest.expect("the call is pending")
     }
 
@@ -506,19 +560,14 @@ impl Fixture {
 
     /// The batches that have been logged since the last call, without their barriers, and the replies.
     fn output(&mut self) -> (Vec<Vec<Command>>, Vec<Reply>) {
-        self.outbox.send_batches();
-        let (mut batches, mut replies) = (Vec::new(), Vec::new());
-        for effect in self.outbox.effects.drain(..) {
-            match effect {
-                Effect::Send(_, Message::Commands(_, mut batch, _)) => {
-                    batch.retain(|it| !matches!(it, Command::Barrier(_)));
-                    batches.extend((!batch.is_empty()).then_some(batch));
-                }
-                Effect::Reply(_, reply) => replies.push(reply.open()),
-                _ => {}
-            }
-        }
-        (batches, replies)
+        let mut batches = Vec::from_iter(batches(&mut self.outbox));
+        batches.iter_mut().for_each(|batch| batch.retain(|it| !matches!(it, Command::Barrier(_))));
+        batches.retain(|batch| !batch.is_empty());
+        let replies = self.outbox.effects.drain(..).filter_map(|effect| match effect {
+            Effect::Reply(_, reply) => Some(reply.open()),
+            _ => None,
+        });
+        (batches, replies.collect())
     }
 
     /// Starts a call, gives it these responses, and ends it. Returns whether it was logged. If not, it
@@ -542,7 +591,7 @@ fn own_call(call: MemberCall) -> (Caller, Call) {
 #[test]
 fn full_disks_take_a_members_block_and_its_replays_but_no_new_unblock_or_account() {
     let mut fixture = Fixture::usual();
-    fixture.outbox.is_out_of_space = true;
+    fixture.outbox.view.is_out_of_space = true;
     let id = 1.try_into().unwrap();
     let at_revision = |block_revision| {
         let (member, status) = (7.try_into().unwrap(), ledger::AccountStatus::Open);
@@ -567,7 +616,7 @@ fn full_disks_take_a_members_block_and_its_replays_but_no_new_unblock_or_account
 #[test]
 fn full_disks_ration_the_operators_acts_and_keep_room_for_a_block() {
     let mut fixture = Fixture::usual();
-    fixture.outbox.is_out_of_space = true;
+    fixture.outbox.view.is_out_of_space = true;
     let mut count_logged = |action, wait| {
         fixture.outbox.now += wait;
         let call = Call::AdminOp(ledger::AdminOp::new(TransferId(1), action).into());
@@ -657,7 +706,7 @@ fn a_member_whose_call_took_many_responses_sits_out_as_many_turns() {
     for _ in &queued {
         fixture.hear(running, Response::Owner(Some(9.try_into().unwrap())));
         let Fixture { gateway, config, outbox } = &mut fixture;
-        gateway.start_waiting_calls(config, outbox);
+        start(gateway, config, outbox);
         let mut is_running = |it: &CallRef| {
             gateway.calls.get(*it).is_some_and(|it| matches!(it.stage, Stage::Running { .. }))
         };
@@ -687,7 +736,7 @@ fn overdue_calls_count_against_all_of_the_limit_but_its_lower_bound() {
 #[test]
 fn full_disks_take_only_a_few_large_proposals_but_every_cancellation() {
     let mut fixture = Fixture::usual();
-    fixture.outbox.is_out_of_space = true;
+    fixture.outbox.view.is_out_of_space = true;
     let mut is_logged = |step: ledger::ProposalStep| {
         let voters = vec![Response::Voters(Default::default())];
         fixture.is_logged(Caller::Operator, step.into(), voters)

@@ -2,35 +2,35 @@
 //! message must go.
 //!
 //! A message to this same node is queued and then handled like any other, so no part needs to know
-//! whether a replica is local.
+//! whether a replica is local. A response for this node's gateway joins the next batch for that.
 
 mod barriers;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::mem;
 
 use ledger::{CallRef, Command, Epoch, FeedNews, PartitionId, Timestamp};
-use replication::{NodeId, NodeSet, Proof, Route};
+use replication::{NodeId, NodeSet, Route};
 
 pub(crate) use self::barriers::Barriers;
 use crate::clocks::Doubt;
 use crate::disk::{Job, Lookup, WaitingScan};
 use crate::message::{Message, Query, QueryMessage, Request, Response, first_origin, gateway_of};
-use crate::{CheckValue, Effect, Time};
+use crate::{CheckValue, Effect, Sealed, Time};
 
 /// A batch with this much work takes no further call's commands. A leader logs each batch whole, so one
 /// large batch would make an entry, and a receipt, that holds up every link.
 const FULL_BATCH_WEIGHT: usize = 1024;
 
 /// Which replica of a partition is asked, by its place among those that are fit to answer.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Source {
     place: usize,
     other_than: Option<NodeId>,
 }
 
 impl Source {
-    const NEAREST: Self = Self { place: 0, other_than: None };
+    pub const NEAREST: Self = Self { place: 0, other_than: None };
 
     /// The source for a scan whose call has been started this many times. The replicas take turns,
     /// because one whose disk cannot read says nothing, and may execute as fast as any other.
@@ -45,10 +45,28 @@ impl Source {
 }
 
 /// A command that has yet to join its partition's batch.
+#[derive(Debug)]
 pub(crate) struct Staged {
     pub partition: PartitionId,
     pub command: Command,
-    check: CheckValue,
+    pub check: CheckValue,
+}
+
+impl Staged {
+    pub fn new(partition: PartitionId, command: Command) -> Self {
+        let check = CheckValue::of_commands(std::slice::from_ref(&command));
+        Self { partition, command, check }
+    }
+}
+
+/// What the gateway wants sent.
+#[derive(Debug)]
+pub(crate) enum Errand {
+    /// One call's commands.
+    Log(Vec<Staged>),
+    Ask(Source, PartitionId, Request, CheckValue),
+    /// A request that must wait for a barrier.
+    Read(Source, Sealed<(PartitionId, CallRef, Query)>),
 }
 
 #[derive(Clone, Default)]
@@ -77,16 +95,14 @@ pub(crate) struct Outbox {
     pub is_out_of_space: bool,
     /// The gateway refuses the steps that this concerns, since their leaders would probably drop them.
     pub doubt: Option<Doubt>,
-    /// A proof of a loss that has yet to be handed to replication.
-    pub proof: Option<Proof>,
     /// The messages that this node has sent to itself.
     pub local: VecDeque<Message>,
+    /// The responses for this node's gateway.
+    pub responses: Vec<(CallRef, Response, CheckValue)>,
     /// For each peer, the requests and responses that go to it as one message in this poll.
     queries: Vec<(NodeId, Vec<QueryMessage>)>,
     /// For each partition, the commands that go to its leader in this poll.
     batches: Vec<Vec<Batch>>,
-    /// The commands since the last [`Self::batch_staged`]. The gateway may take a task's out again.
-    pub staged: Vec<Staged>,
     pub barriers: Barriers,
     /// The ID lookups and the archive scans that go to the disk as two batches, at the end of the
     /// poll.
@@ -108,11 +124,10 @@ impl Outbox {
             is_apart: false,
             is_out_of_space: false,
             doubt: None,
-            proof: None,
+            responses: Vec::new(),
             local: VecDeque::new(),
             queries: Vec::new(),
             batches: vec![Default::default(); partitions],
-            staged: Vec::new(),
             barriers: Barriers::new(first_origin(me, incarnation)),
             lookups: Vec::new(),
             scans: Vec::new(),
@@ -129,6 +144,7 @@ impl Outbox {
     pub fn join(&mut self, mut branch: Self) {
         branch.send_queries();
         self.local.append(&mut branch.local);
+        self.responses.append(&mut branch.responses);
         self.scans.append(&mut branch.scans);
         self.effects.append(&mut branch.effects);
     }
@@ -140,41 +156,38 @@ impl Outbox {
         }
     }
 
+    pub fn run(&mut self, errand: Errand) {
+        match errand {
+            Errand::Log(commands) => self.log_together(commands),
+            Errand::Ask(source, partition, request, check) => {
+                self.route(source, partition, QueryMessage::Request(partition, request, check))
+            }
+            Errand::Read(source, read) => {
+                let (partition, origin, query) = read.open();
+                self.barriers.push(source, partition, origin, query, self.now);
+            }
+        }
+    }
+
     /// Adds a command to this poll's batch for the partition's log.
     pub fn log(&mut self, partition: PartitionId, command: Command) {
-        let check = CheckValue::of_commands(std::slice::from_ref(&command));
-        self.log_checked(partition, command, check);
+        self.log_together([Staged::new(partition, command)]);
     }
 
-    /// The same for a transfer, with the check value that has followed it since it arrived.
-    pub fn log_checked(&mut self, partition: PartitionId, command: Command, check: CheckValue) {
-        self.staged.push(Staged { partition, command, check });
-    }
-
-    /// Moves the staged commands into the batches. Those for one partition stay together, because a chain
-    /// and its mandate must be logged in one entry.
-    pub fn batch_staged(&mut self) {
-        for Staged { partition, .. } in &self.staged {
+    /// The commands for one partition stay in one batch, because a chain and its mandate must be logged in one entry.
+    pub fn log_together(&mut self, commands: impl AsRef<[Staged]> + IntoIterator<Item = Staged>) {
+        for Staged { partition, .. } in commands.as_ref() {
             let batches = &mut self.batches[partition.index()];
             if batches.last().is_none_or(|it| it.weight >= FULL_BATCH_WEIGHT) {
                 batches.push(Batch::default());
             }
         }
-        for Staged { partition, command, check } in self.staged.drain(..) {
+        for Staged { partition, command, check } in commands {
             let batch = self.batches[partition.index()].last_mut().expect("it was just made");
             batch.weight += command.weight();
             batch.check += check;
             batch.commands.push(command);
         }
-    }
-
-    /// Runs a step of a task, and logs `companion` in each partition in which the step has logged.
-    pub fn accompany<T>(&mut self, companion: Command, step: impl FnOnce(&mut Self) -> T) -> T {
-        let before = self.staged.len();
-        let result = step(self);
-        let partitions: BTreeSet<_> = self.staged[before..].iter().map(|it| it.partition).collect();
-        partitions.into_iter().for_each(|it| self.log(it, companion.clone()));
-        result
     }
 
     /// Tells the gateways that these commands will not be logged. They repeat the other kinds anyway.
@@ -191,7 +204,6 @@ impl Outbox {
         if let Some((barrier, partitions)) = self.barriers.take_due() {
             partitions.into_iter().for_each(|it| self.log(it, Command::Barrier(barrier)));
         }
-        self.batch_staged();
         for partition in (0..self.batches.len() as u16).map(PartitionId) {
             for Batch { commands, check, .. } in mem::take(&mut self.batches[partition.index()]) {
                 if let Some(leader) = self.leader(partition) {
@@ -201,37 +213,18 @@ impl Outbox {
         }
     }
 
-    /// Asks the nearest replica at once, so the answer may be stale.
-    pub fn ask(&mut self, partition: PartitionId, origin: CallRef, query: Query) {
-        self.send_request(partition, Request { origin, after: None, query });
-    }
-
     /// Asks the nearest replica after a barrier, so the answer is linearizable.
     pub fn read(&mut self, partition: PartitionId, origin: CallRef, query: Query) {
-        self.read_from(Source::NEAREST, partition, origin, query);
-    }
-
-    pub fn read_from(
-        &mut self,
-        source: Source,
-        partition: PartitionId,
-        origin: CallRef,
-        query: Query,
-    ) {
-        self.barriers.push(source, partition, origin, query, self.now);
+        self.barriers.push(Source::NEAREST, partition, origin, query, self.now);
     }
 
     pub fn barrier_committed(&mut self, barrier: CallRef, epoch: Epoch) {
         while let Some((source, partition, request)) = self.barriers.release(barrier, epoch) {
-            self.send_request_to(source, partition, request);
+            self.route(source, partition, QueryMessage::request(partition, request));
         }
     }
 
-    pub fn send_request(&mut self, partition: PartitionId, request: Request) {
-        self.send_request_to(Source::NEAREST, partition, request);
-    }
-
-    pub fn send_request_to(&mut self, source: Source, partition: PartitionId, request: Request) {
+    fn route(&mut self, source: Source, partition: PartitionId, request: QueryMessage) {
         let further = &self.further[partition.index()];
         let other = (source.place % (1 + further.len())).checked_sub(1).map(|it| further[it]);
         let mut replica = other.or(self.nearest[partition.index()]).or(self.leader(partition));
@@ -240,7 +233,7 @@ impl Outbox {
             replica = further.iter().copied().chain(running).find(|&node| node != first);
         }
         if let Some(replica) = replica {
-            self.send_query(replica, QueryMessage::request(partition, request));
+            self.send_query(replica, request);
         }
     }
 
@@ -251,7 +244,12 @@ impl Outbox {
 
     /// Sends the response to the gateway that `origin` names.
     pub fn respond(&mut self, origin: CallRef, response: Response) {
-        self.send_query(gateway_of(origin), QueryMessage::response(origin, response));
+        if gateway_of(origin) == self.me && !matches!(response, Response::Barrier(_)) {
+            let check = response.check_value(origin);
+            self.responses.push((origin, response, check));
+        } else {
+            self.send_query(gateway_of(origin), QueryMessage::response(origin, response));
+        }
     }
 
     #[inline]

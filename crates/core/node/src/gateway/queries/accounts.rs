@@ -14,8 +14,8 @@ use service::{AccountList, Cursor, MemberReply, Reply};
 use super::HistoryQuery;
 use super::cursor::CursorCodec;
 use crate::Config;
+use crate::gateway::Outbox;
 use crate::message::{Query, Request, Response};
-use crate::outbox::Outbox;
 
 #[derive(Serialize)]
 pub(in crate::gateway) struct Accounts {

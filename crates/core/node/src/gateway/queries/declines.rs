@@ -15,8 +15,9 @@ use service::{Cursor, DeclineList, MemberReply, Reply};
 use super::HistoryQuery;
 use super::cursor::CursorCodec;
 use crate::Config;
+use crate::gateway::Outbox;
 use crate::message::{Query, Response};
-use crate::outbox::{Outbox, Source};
+use crate::outbox::Source;
 
 #[derive(Serialize)]
 pub(in crate::gateway) struct Declines {

@@ -29,8 +29,9 @@ use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply, RetryReason};
 pub(in crate::gateway) use self::live::LiveFeeds;
 use super::HistoryQuery;
 use super::cursor::CursorCodec;
+use crate::gateway::Outbox;
 use crate::message::{Query, Request, Response};
-use crate::outbox::{Outbox, Source};
+use crate::outbox::Source;
 
 #[derive(Serialize)]
 pub(in crate::gateway) struct Feed {
@@ -285,13 +286,12 @@ mod tests {
     use service::Cursor;
 
     use super::*;
-    use crate::Time;
-    use crate::message::Message;
+    use crate::outbox::Errand;
 
     #[test]
     fn a_page_whose_scans_are_slow_goes_out_before_it_is_full() {
         let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
-        let mut outbox = Outbox::new(NodeId(1), 1, 1, Time::ZERO);
+        let mut outbox = Outbox::for_tests(NodeId(1));
         let mut reply_after = |starts| {
             let query =
                 FeedQuery { member: 7.try_into().unwrap(), after: Cursor::default(), limit: 9 };
@@ -329,24 +329,20 @@ mod tests {
             crate::Sealed::from(Feed::new(query, Caller::Operator, placement, 0).unwrap());
         feed.corrupt().completed.0 ^= 4;
         let response = Response::CursorRefused(PartitionId(0), NodeId(1));
-        feed.on_response(response, CallRef(0), &mut Outbox::new(NodeId(1), 1, 1, Time::ZERO));
+        feed.on_response(response, CallRef(0), &mut Outbox::for_tests(NodeId(1)));
     }
 
     #[test]
     fn a_cursor_carries_the_highest_cutoff_that_its_reader_has_completed() {
         let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
-        let mut outbox = Outbox::new(NodeId(1), 1, 1, Time::ZERO);
-        outbox.nearest[0] = Some(outbox.me);
+        let mut outbox = Outbox::for_tests(NodeId(1));
         let (mut cursor, mut asked_with) = (Cursor::default(), Vec::new());
         for complete_through in [Some(3), None, Some(4), Some(4)] {
             let query = FeedQuery { member: 7.try_into().unwrap(), after: cursor, limit: 1 };
             let mut feed = Feed::new(query, Caller::Operator, placement, 0).unwrap();
             feed.start(CallRef(0), &mut outbox);
-            let Some(Message::Request(
-                partition,
-                Request { query: Query::Feed(request, _), .. },
-                _,
-            )) = outbox.local.pop_front()
+            let Some(Errand::Ask(_, partition, Request { query: Query::Feed(request, _), .. }, _)) =
+                outbox.errands.pop()
             else {
                 panic!("the replica is asked")
             };

@@ -11,8 +11,8 @@ use serde::Serialize;
 use service::{Caller, PaymentHistory, PaymentReply, Reply, RetryReason};
 
 use super::HistoryQuery;
+use crate::gateway::Outbox;
 use crate::message::{Finding, Query, Request, Response, StepFinding};
-use crate::outbox::Outbox;
 
 #[derive(Serialize)]
 pub(in crate::gateway) struct Lookup {

@@ -22,8 +22,8 @@ pub use self::feed::cursor_of_a_lost_history;
 pub(super) use self::feed::{Feed, LiveFeeds};
 pub(super) use self::lookup::Lookup;
 pub(super) use self::statement::Statement;
+use crate::gateway::Outbox;
 use crate::message::Response;
-use crate::outbox::Outbox;
 
 pub(super) trait HistoryQuery: Send {
     /// Whether `test` holds for any partition that the query needs.

@@ -39,6 +39,10 @@ impl LiveFeeds {
         changed.iter().for_each(|it| self.tails[it.index()].clear(&mut self.woken));
     }
 
+    pub fn awaits_a_tick(&self) -> bool {
+        !self.polled.is_empty()
+    }
+
     pub fn tick(&mut self, now: Time) {
         self.woken.append(&mut self.polled);
         if now >= self.next_sweep {

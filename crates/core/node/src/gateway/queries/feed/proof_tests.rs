@@ -45,18 +45,21 @@ fn run(
     caller: Caller,
     responses: &[Response],
 ) -> (Option<Reply>, Option<Proof>, Vec<NodeId>) {
-    let mut outbox = Outbox::new(NodeId(1), 1, 1, Time::ZERO);
+    let mut outbox = Outbox::for_tests(NodeId(1));
     // The other replica is drained, and so is not among those that are fit to answer.
-    (outbox.nearest[0], outbox.running[0]) =
+    let mut execution = crate::outbox::Outbox::new(NodeId(1), 1, 1, Time::ZERO);
+    (execution.nearest[0], execution.running[0]) =
         (Some(NEAREST), [NEAREST, FURTHER].into_iter().collect());
     let mut feed = open(after, caller).unwrap();
     feed.start(CallRef(0), &mut outbox);
     let reply = responses.iter().find_map(|response| {
-        outbox.send_queries();
+        outbox.hand_to(&mut execution);
+        execution.send_queries();
         feed.on_response(response.clone(), CallRef(0), &mut outbox)
     });
-    outbox.send_queries();
-    let asked = outbox.effects.iter().filter_map(|effect| match effect {
+    outbox.hand_to(&mut execution);
+    execution.send_queries();
+    let asked = execution.effects.iter().filter_map(|effect| match effect {
         Effect::Send(to, Message::Queries(sent))
             if matches!(sent[..], [QueryMessage::Request(..)]) =>
         {

@@ -1,0 +1,212 @@
+//! Runs the node's gateway stage, as a task on the API's thread. Each turn takes the calls and the batches that have
+//! arrived, polls the stage, and hands the replies to their connections.
+//!
+//! That thread is awake for each call and each reply anyway, so the stage adds no hop and no wake-up.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Instant;
+
+use api::Responder;
+use config::Policy;
+use node::{CallId, CheckValue, Effect, FullQueues, GatewayStage, Input, Sealed, Time};
+use service::{Call, Caller, Reply, RetryReason};
+use slab::Slab;
+use store::Store;
+
+use crate::inbox::{GatewayWork, Inboxes, Work};
+use crate::peers::Peers;
+use crate::supersession::Superseded;
+
+pub(crate) struct GatewayLoop {
+    stage: GatewayStage,
+    started: Instant,
+    inboxes: Arc<Inboxes>,
+    store: Arc<Store>,
+    responders: Slab<Responder>,
+    standby: Arc<api::StandbyLink>,
+    peers: Peers,
+    /// While this is set, the node answers nothing but its status.
+    superseded: Option<Superseded>,
+    /// While this is set, it answers only its status and notes for the audit log. It is read after a turn's inputs
+    /// have been taken, so a cut that is asked for after the closure has all that any answer has shown.
+    is_closed: bool,
+    /// The policy against which the pending calls were last checked.
+    enforced: Arc<Policy>,
+    /// What the API was last told.
+    full_queues: FullQueues,
+    /// These two are empty between turns, and are kept for their memory.
+    work: Vec<GatewayWork>,
+    effects: Vec<Effect>,
+}
+
+impl GatewayLoop {
+    /// All the stages must count their time from the same `started`.
+    pub fn new(
+        stage: GatewayStage,
+        started: Instant,
+        store: Arc<Store>,
+        standby: Arc<api::StandbyLink>,
+        peers: Peers,
+    ) -> Self {
+        Self {
+            stage,
+            started,
+            inboxes: peers.0.inbox.clone(),
+            store,
+            responders: Slab::new(),
+            standby,
+            peers,
+            superseded: None,
+            is_closed: false,
+            enforced: Arc::default(),
+            full_queues: FullQueues::default(),
+            work: Vec::new(),
+            effects: Vec::new(),
+        }
+    }
+
+    /// It has one turn each time that it is woken, so the connections get theirs in between.
+    pub fn run(mut self) -> impl Future<Output = ()> {
+        std::future::poll_fn(move |context| {
+            self.inboxes.gateway.take(&mut self.work, context.waker());
+            self.turn();
+            Poll::Pending
+        })
+    }
+
+    fn turn(&mut self) {
+        let (now, mut work) = (self.started.elapsed(), std::mem::take(&mut self.work));
+        // A node that was out of touch may have accepted calls with a certificate that its peers had
+        // already revoked. It learns that before it has a route again, and must not start them. So the
+        // policy is read after the batches that could bring such a route have left the inbox.
+        let policy = self.peers.0.gossip.policy();
+        self.superseded = self.peers.0.supersession.known();
+        self.is_closed = self.standby.is_closed(&policy);
+        for work in work.drain(..) {
+            match work {
+                GatewayWork::Calls(by, calls) => self.take_calls(by.open(), calls, &policy, now),
+                GatewayWork::Batch(batch) => self.stage.take(now, batch),
+                GatewayWork::Input(input) => self.stage.step(now, input),
+            }
+        }
+        self.work = work;
+        self.abandon_revoked_calls(policy, now);
+        // The clock is read again, because the process may have been paused since the turn began.
+        let rule_out = |partition, key| self.store.rule_out(partition, key);
+        match self.stage.poll(self.started.elapsed(), &rule_out, &mut self.effects) {
+            Some(it) if it.is_urgent() => self.inboxes.execution.push(Work::FromGateway(it)),
+            Some(it) => self.inboxes.execution.push_quietly(Work::FromGateway(it)),
+            None => {}
+        }
+        self.carry_out();
+        self.publish_full_queues();
+    }
+
+    fn take_calls(
+        &mut self,
+        caller: Caller,
+        calls: Vec<(Call, CheckValue, Responder)>,
+        policy: &Policy,
+        now: Time,
+    ) {
+        for (call, check, responder) in calls {
+            if policy.is_revoked(responder.serial()) {
+                continue;
+            }
+            let is_closed_to_it = self.is_closed && !matches!(call, Call::Note(_));
+            if (self.superseded.is_some() || is_closed_to_it) && call != Call::Status {
+                responder.send(Reply::Retry(RetryReason::NoQuorum));
+                continue;
+            }
+            if let Call::ChangeMachines(change) = &call
+                && let Err(refusal) = self.peers.0.directory.check_addresses(change)
+            {
+                responder.send(Reply::MachinesRefused(refusal.to_string().into()));
+                continue;
+            }
+            let id = call_in(self.responders.insert(responder));
+            self.stage.step(now, Input::Call(id, caller, call, check));
+        }
+    }
+
+    fn abandon_revoked_calls(&mut self, policy: Arc<Policy>, now: Time) {
+        if Arc::ptr_eq(&policy, &std::mem::replace(&mut self.enforced, policy.clone())) {
+            return;
+        }
+        let revoked = self.responders.iter().filter(|(_, it)| policy.is_revoked(it.serial()));
+        let calls: Vec<_> = revoked.map(|(id, _)| call_in(id)).collect();
+        if !calls.is_empty() {
+            self.stage.step(now, Input::Abandon(calls));
+        }
+    }
+
+    fn carry_out(&mut self) {
+        let mut effects = std::mem::take(&mut self.effects);
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Reply(id, reply) => {
+                    let reply = self.amend(reply);
+                    self.responders.remove(slot_of(id)).send(reply);
+                }
+                Effect::FeedsGrew(members) => self.inboxes.feed_bells.ring(&members),
+                other => unreachable!("{other:?} does not come from the gateway"),
+            }
+        }
+        self.effects = effects;
+    }
+
+    /// Adds what only the runtime knows.
+    fn amend(&self, reply: Sealed<Reply>) -> Sealed<Reply> {
+        match reply.unchecked() {
+            Reply::Status(status) => {
+                let mut status = status.clone();
+                status.lost_ledger = self.peers.0.lost_ledger;
+                self.peers.0.releases.add_to(&mut status);
+                self.peers.0.contact.add_to(&mut status);
+                status.waiting_for.extend(telemetry::stuck_log(&status.seen_by));
+                status.recoveries.clone_from(&self.peers.0.gossip.recoveries);
+                self.standby.add_to(&mut status, &self.peers.0.gossip.policy());
+                self.superseded.iter().for_each(|it| it.add_to(&mut status));
+                Reply::Status(status).into()
+            }
+            it if self.superseded.is_some() || self.is_closed && !matches!(it, Reply::Noted) => {
+                Reply::Retry(RetryReason::OutcomeUnknown).into()
+            }
+            _ => reply,
+        }
+    }
+
+    fn publish_full_queues(&mut self) {
+        let full = self.stage.full_queues();
+        if full != self.full_queues {
+            self.inboxes.full_queues.write().expect("a panic ends the process").clone_from(&full);
+            self.full_queues = full;
+        }
+    }
+}
+
+/// A call's ID has its responder's slot twice, so that a flipped bit sends no reply to another caller.
+fn call_in(slot: usize) -> CallId {
+    CallId((slot as u64) << 32 | slot as u64)
+}
+
+fn slot_of(id: CallId) -> usize {
+    let slot = id.0 as u32 as usize;
+    assert!(id == call_in(slot), "this node's memory is corrupt");
+    slot
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_in_a_calls_id_sends_its_reply_to_another_caller() {
+        assert_eq!(slot_of(call_in(5)), 5);
+        for bit in 0..64 {
+            let corrupt = CallId(call_in(5).0 ^ 1 << bit);
+            assert!(std::panic::catch_unwind(|| slot_of(corrupt)).is_err(), "bit {bit}");
+        }
+    }
+}
