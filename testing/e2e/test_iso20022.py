@@ -146,11 +146,14 @@ class House:
         assert self.payer.send(payment.message("pacs.008")) == "PDNG"
         assert self.payee.send(payment.message("pacs.002")) == "ACSC"
 
-    def relay(self, site, member, method, path, body=None):
+    def connect_to_relay(self, site, member):
         ca, cert, key = self.lab.files(member)
         tls = ssl.create_default_context(cafile=ca)
         tls.load_cert_chain(cert, key)
-        connection = http.client.HTTPSConnection(self.settings["relays"]["ab".index(site)], context=tls)
+        return http.client.HTTPSConnection(self.settings["relays"]["ab".index(site)], context=tls)
+
+    def relay(self, site, member, method, path, body=None):
+        connection = self.connect_to_relay(site, member)
         connection.request(method, path, body)
         response = connection.getresponse()
         return response.status, response.read()
@@ -303,18 +306,34 @@ def test_a_relay_serves_only_the_parties_and_refills_an_empty_disk_from_its_peer
     path = f"/v1/messages/7/{digest(first.message('pacs.008'), 27)}"
     house.settle(first)
     until(lambda: house.relay("a", 7, "GET", path)[0] == 200)
+    until(lambda: house.relay("a", 9, "GET", path)[0] != 503)
     assert [house.relay("a", it, "GET", path)[0] for it in (8, None, 9)] == [200, 200, 404]
     assert house.relay("a", 8, "GET", "/v1/messages")[0] == 403
     assert house.relay("a", 7, "PUT", path.replace("/7/", "/") + "?to=8", b"other")[0] == 409
     assert payer.send(first.message("camt.056")) == "202"
     payee.receive("camt.056", first)
 
+    def await_copies(site):
+        began = time.monotonic()
+
+        def is_up_to_date():
+            behind_ms = json.loads(house.relay(site, None, "GET", "/v1/status")[1])["peers"][0]["behind_ms"]
+            return behind_ms is not None and (time.monotonic() - began) * 1000 > behind_ms + 1000
+
+        until(is_up_to_date)
+
     # Relay a loses its disk, and relay b takes two messages alone. Then relay b loses its own.
-    until(lambda: len(json.loads(house.relay("b", None, "GET", "/v1/messages")[1])["messages"]) == 2)
+    await_copies("b")
     lab.run("wipe", "relay-a")
     assert [payer.send(second.message(it)) for it in ("pacs.008", "camt.056")] == ["PDNG", "202"]
+    lab.run("pause", "relay-b")
     lab.run("start", "relay-a")
-    until(lambda: len(json.loads(house.relay("a", None, "GET", "/v1/messages")[1]).get("messages", [])) == 4)
+    status, text = house.relay("a", 8, "GET", path)
+    assert (status, json.loads(text)["reason"]) == (503, "catching_up")
+    lab.run("resume", "relay-b")
+    await_copies("a")
+    usage = [json.loads(house.relay("a", it, "GET", "/v1/status")[1])["used_bytes"].keys() for it in (7, 8)]
+    assert usage == [{"7"}, set()]
     lab.run("wipe", "relay-b")
     for address in payee.addresses:
         until(lambda address=address: Bank([address]).once("GET", "/readyz")[0] == 200)
@@ -330,6 +349,15 @@ def test_a_relay_serves_only_the_parties_and_refills_an_empty_disk_from_its_peer
     lab.run("start", "relays")
     lab.operate("certs", "revoke", "--member", 8)
     until(lambda: house.relay("a", 8, "GET", path)[0] == 401)
+
+
+def test_one_member_cannot_take_all_of_a_relays_connections(house):
+    connections = [house.connect_to_relay("a", 9) for _ in range(65)]
+    with pytest.raises(OSError):
+        for connection in connections:
+            connection.request("GET", "/livez")
+            connection.getresponse()
+    assert house.relay("a", 8, "GET", "/livez")[0] == 200
 
 
 def test_a_relays_certificate_opens_no_node_and_passes_for_none(house):

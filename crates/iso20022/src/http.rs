@@ -30,8 +30,11 @@ use uuid::Uuid;
 use wire::{Class, Problem};
 
 use crate::MESSAGE_BYTES_MAX;
+use crate::shares::Shares;
 
 const CONNECTIONS_MAX: usize = 8_192;
+/// At a relay, each of a member's gateways needs one.
+const CONNECTIONS_PER_HOLDER_MAX: usize = 64;
 const STREAMS_PER_CONNECTION_MAX: u32 = 1_024;
 /// How long a caller may take for its handshake, and for a request's body.
 const SENDING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -73,6 +76,7 @@ pub async fn serve(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes
             ))
         });
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    let shares = Arc::new(Shares::new(CONNECTIONS_PER_HOLDER_MAX));
     loop {
         let place = places.clone().acquire_owned().await.expect("it is never closed");
         let (socket, peer) = match listener.accept().await {
@@ -83,14 +87,17 @@ pub async fn serve(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes
                 continue;
             }
         };
-        let (tls, routes) = (tls.clone(), routes.clone());
+        let (tls, routes, shares) = (tls.clone(), routes.clone(), shares.clone());
         tokio::spawn(async move {
             let (_place, _) = (place, socket.set_nodelay(true));
             let Some(tls) = tls else { return converse(socket, None, routes).await };
             match timeout(SENDING_TIMEOUT, TlsAcceptor::from(tls).accept(socket)).await {
                 Ok(Ok(secured)) => {
                     let caller = Certificate::of_peer(secured.get_ref().1);
-                    converse(secured, caller, routes).await;
+                    match caller.as_ref().map(|it| shares.of(&it.identity).try_acquire_owned()) {
+                        Some(Err(_)) => tracing::debug!("{peer} has too many connections"),
+                        _share => converse(secured, caller, routes).await,
+                    }
                 }
                 Ok(Err(error)) => tracing::debug!("the handshake with {peer} failed: {error}"),
                 Err(_) => tracing::debug!("{peer} did not finish its handshake"),

@@ -16,6 +16,7 @@ mod http;
 mod ids;
 mod read;
 mod relay;
+mod shares;
 mod write;
 
 pub use currency::Currency;

@@ -87,7 +87,16 @@ fn commands(text: &str) -> Vec<String> {
 #[test]
 fn every_command_and_option_in_the_guides_exists() {
     let program = program();
-    for name in ["deployment", "configuration", "runbook", "operations", "failures", "security"] {
+    let guides = [
+        "deployment",
+        "configuration",
+        "runbook",
+        "operations",
+        "failures",
+        "security",
+        "iso20022",
+    ];
+    for name in guides {
         for line in commands(&document(name)) {
             let mut command = &program;
             for word in line.split_whitespace() {

@@ -29,7 +29,7 @@ pub enum Unavailable {
     Missing,
     /// A relay has other bytes under the key.
     Wrong,
-    /// A relay that did not answer may have it.
+    /// A relay that did not answer may have it, and may answer soon.
     NoAnswer,
 }
 
@@ -95,15 +95,17 @@ impl Relays {
         loop {
             if let Some(link) = links.next() {
                 let (link, key) = (link.clone(), key.to_owned());
-                asked.push(tokio::spawn(async move { link.get(sender, &key).await }));
+                asked.push(tokio::spawn(async move {
+                    link.get(sender, &key).await.map_err(|_| link.is_worth_waiting_for())
+                }));
             }
             let patience = if links.len() > 0 { HEAD_START } else { Duration::MAX };
             let Ok(answer) = timeout(patience, asked.next()).await else { continue };
             why = why.max(match answer.ok_or(why)?.expect("a call does not panic") {
                 Ok(Some(message)) if is_right(&message) => return Ok(message),
                 Ok(Some(_)) => Unavailable::Wrong,
-                Ok(None) => Unavailable::Missing,
-                Err(_) => Unavailable::NoAnswer,
+                Ok(None) | Err(false) => Unavailable::Missing,
+                Err(true) => Unavailable::NoAnswer,
             });
         }
     }

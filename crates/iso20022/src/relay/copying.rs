@@ -4,7 +4,8 @@
 //!
 //! Invariant: the stored position passes a message only once this relay has it durably, or it has expired.
 
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -17,42 +18,71 @@ use super::{LISTED_MAX, Retention};
 const INTERVAL: Duration = Duration::from_millis(250);
 const COPIES_AT_ONCE: usize = 128;
 
-pub async fn copy_from(peer: Link, store: Store, retention: Retention) {
-    let mut is_failing = false;
-    loop {
-        let result = catch_up(&peer, &store, retention).await;
-        if let Err(error) = &result
-            && !is_failing
-            && peer.is_up()
-        {
-            tracing::warn!("cannot copy from the relay at {}: {error:#}", peer.address);
+pub struct Peer {
+    pub link: Link,
+    /// This relay has all that the peer had at this time. It is `None` until the first catching up since
+    /// this process started.
+    copied_as_of: Mutex<Option<Instant>>,
+}
+
+impl Peer {
+    /// Starts copying, in a task.
+    pub fn follow(link: Link, store: Store, retention: Retention) -> Arc<Self> {
+        let peer = Arc::new(Self { link, copied_as_of: Mutex::default() });
+        tokio::spawn(peer.clone().copy_for_ever(store, retention));
+        peer
+    }
+
+    pub fn behind_by(&self) -> Option<Duration> {
+        self.copied_as_of().map(|time| time.elapsed())
+    }
+
+    fn copied_as_of(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.copied_as_of.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    async fn copy_for_ever(self: Arc<Self>, store: Store, retention: Retention) {
+        let (address, mut is_failing) = (&self.link.address, false);
+        loop {
+            match catch_up(&self.link, &store, retention).await {
+                Ok(as_of) => {
+                    if self.copied_as_of().replace(as_of).is_none()
+                        | std::mem::take(&mut is_failing)
+                    {
+                        tracing::info!(
+                            event = "caught_up",
+                            "this relay has every message of {address}"
+                        );
+                    }
+                }
+                Err(error) => {
+                    if !std::mem::replace(&mut is_failing, true) && self.link.is_up() {
+                        tracing::warn!("cannot copy from the relay at {address}: {error:#}");
+                    }
+                }
+            }
+            tokio::time::sleep(INTERVAL).await;
         }
-        is_failing = result.is_err();
-        tokio::time::sleep(INTERVAL).await;
     }
 }
 
-async fn catch_up(peer: &Link, store: &Store, retention: Retention) -> Result<()> {
+/// Returns when it asked for the last page.
+async fn catch_up(peer: &Link, store: &Store, retention: Retention) -> Result<Instant> {
     let mut position: Position = store.copied_through(peer.address.to_string()).await?;
-    let mut is_far_behind = false;
     loop {
+        let asked_at = Instant::now();
         let Listing { mut messages, next } = peer.list("messages", position).await?;
-        let is_full = messages.len() == usize::from(LISTED_MAX);
+        let is_last = messages.len() < usize::from(LISTED_MAX);
         messages.retain(|it| it.stored_at >= retention.oldest_kept());
         let copies = stream::iter(store.missing(messages).await?).map(|it| copy(peer, store, it));
         copies.buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
         if std::mem::replace(&mut position, next) != next {
             store.set_copied_through(peer.address.to_string(), next).await?;
         }
-        is_far_behind |= is_full;
-        if !is_full {
-            break;
+        if is_last {
+            return Ok(asked_at);
         }
     }
-    if is_far_behind {
-        tracing::info!(event = "caught_up", "this relay has every message of {}", peer.address);
-    }
-    Ok(())
 }
 
 /// The sender was told that its message is stored, so its quota no longer matters.

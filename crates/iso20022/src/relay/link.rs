@@ -16,22 +16,24 @@ use model::MemberId;
 use rustls::ClientConfig;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::protocol::{Listing, Position};
+use super::protocol::{CATCHING_UP, Listing, Position};
 
 const USUAL_PORT: u16 = 7501;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A relay that has been down for longer is not about to restart.
+const RESTARTS_WITHIN: Duration = Duration::from_secs(5);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// A message, or a page of a listing.
 const ANSWER_BYTES_MAX: usize = 1 << 20;
 
 type Requests = SendRequest<Full<Bytes>>;
-/// The connection or why there is none. It is `None` until the first attempt has ended.
-type State = Option<Result<Requests, String>>;
+/// The connection, or else why there is none and since when. It is `None` until the first attempt has ended.
+type State = Option<Result<Requests, (String, Instant)>>;
 
 #[derive(Clone)]
 pub struct Link {
@@ -60,6 +62,10 @@ impl Link {
         matches!(*self.state.borrow(), Some(Ok(_)))
     }
 
+    pub fn is_worth_waiting_for(&self) -> bool {
+        !matches!(*self.state.borrow(), Some(Err((_, since))) if since.elapsed() > RESTARTS_WITHIN)
+    }
+
     /// Returns whether the relay has these bytes under the key, and not others.
     pub async fn put(&self, key: &str, to: MemberId, message: Bytes) -> Result<bool> {
         match self.call(Method::PUT, &format!("/v1/messages/{key}?to={to}"), message).await? {
@@ -68,9 +74,15 @@ impl Link {
         }
     }
 
+    /// `None` means that this relay lacks the message now.
     pub async fn get(&self, sender: MemberId, key: &str) -> Result<Option<Bytes>> {
         match self.call(Method::GET, &format!("/v1/messages/{sender}/{key}"), Bytes::new()).await? {
             (StatusCode::NOT_FOUND, _) => Ok(None),
+            (StatusCode::SERVICE_UNAVAILABLE, body)
+                if problem_in(&body)["reason"] == CATCHING_UP =>
+            {
+                Ok(None)
+            }
             answer => success(answer).map(Some),
         }
     }
@@ -83,7 +95,8 @@ impl Link {
 
     async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<(StatusCode, Bytes)> {
         let state = self.state.borrow().clone();
-        let requests = state.context("it has not been reached yet")?.map_err(|why| anyhow!(why))?;
+        let requests =
+            state.context("it has not been reached yet")?.map_err(|(why, _)| anyhow!(why))?;
         exchange(requests, method, path, body, CALL_TIMEOUT).await
     }
 }
@@ -92,9 +105,11 @@ async fn keep_open(address: Arc<str>, tls: Arc<ClientConfig>, publisher: watch::
     while !publisher.is_closed() {
         let Err(error) = stay_connected(&address, tls.clone(), &publisher).await;
         let why = format!("{error:#}");
-        if !matches!(publisher.send_replace(Some(Err(why.clone()))), Some(Err(_))) {
+        let down_since = publisher.borrow().as_ref().and_then(|it| Some(it.as_ref().err()?.1));
+        if down_since.is_none() {
             tracing::warn!(event = "relay_down", "the relay at {address} does not serve: {why}");
         }
+        publisher.send_replace(Some(Err((why, down_since.unwrap_or_else(Instant::now)))));
         sleep(REDIAL_AFTER).await;
     }
 }
@@ -154,7 +169,14 @@ async fn exchange(
 }
 
 fn success((status, body): (StatusCode, Bytes)) -> Result<Bytes> {
-    let problem = || serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
-    ensure!(status.is_success(), "{}", problem()["message"].as_str().unwrap_or(status.as_str()));
+    ensure!(
+        status.is_success(),
+        "{}",
+        problem_in(&body)["message"].as_str().unwrap_or(status.as_str())
+    );
     Ok(body)
+}
+
+fn problem_in(body: &[u8]) -> serde_json::Value {
+    serde_json::from_slice(body).unwrap_or_default()
 }

@@ -16,6 +16,7 @@ use anyhow::Result;
 use config::Cluster;
 use service::Caller;
 
+use self::copying::Peer;
 pub(crate) use self::link::Link;
 pub(crate) use self::protocol::{Envelope, Position, RECALL_PREFIX};
 use self::revocations::Revocations;
@@ -65,16 +66,21 @@ pub fn run_relay(options: RelayOptions) -> Result<Infallible> {
         (cluster.relay_server_tls(&host)?, cluster.api_client_tls(Caller::Operator)?);
     let (store, retention) = (Store::open(&directory)?, Retention { days: keep_days });
     crate::runtime().max_blocking_threads(READING_THREADS_MAX).build()?.block_on(async {
-        for address in &peers {
-            let peer = Link::open(address, as_operator.clone())?;
-            tokio::spawn(copying::copy_from(peer, store.clone(), retention));
-        }
+        let follow = |address: &String| {
+            Link::open(address, as_operator.clone())
+                .map(|link| Peer::follow(link, store.clone(), retention))
+        };
+        let peers = peers.iter().map(follow).collect::<Result<_>>()?;
         tokio::spawn(expire(store.clone(), retention));
         let revocations = Revocations::follow(cluster).await;
         let listener = http::listen(listen).await?;
         tracing::info!(event = "listening", "the relay listens at {}", listener.local_addr()?);
-        http::serve(listener, Some(tls), routes::routes(Relay { store, revocations, quota }.into()))
-            .await
+        http::serve(
+            listener,
+            Some(tls),
+            routes::routes(Relay::new(store, revocations, peers, quota).into()),
+        )
+        .await
     })
 }
 

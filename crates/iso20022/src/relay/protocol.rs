@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 /// A message whose key begins with this is listed for its recipient, whom no feed tells of it.
 pub const RECALL_PREFIX: &str = "recall.";
 
+/// The reason with which a relay says that it lacks a message, but that a peer may have it.
+pub const CATCHING_UP: &str = "catching_up";
+
 /// All that a relay knows about a message.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Envelope {

@@ -3,30 +3,49 @@
 use std::sync::Arc;
 
 use axum::extract::{Path, Request, State};
-use axum::http::{StatusCode, Uri};
+use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use config::Certificate;
 use serde::Deserialize;
+use serde_json::{Value, json};
 use service::Caller;
 use wire::{Class, Problem, text};
 
-use super::protocol::{Envelope, Listing, Position};
+use super::copying::Peer;
+use super::protocol::{CATCHING_UP, Envelope, Listing, Position};
 use super::revocations::Revocations;
 use super::store::{Put, Store};
 use super::{LISTED_MAX, unix_seconds};
 use crate::http::{Failure, message_in, query_of, retry};
+use crate::shares::Shares;
 
 const KEY_LEN_MAX: usize = 64;
 /// A gateway fetches and checks each, for one page of its inbox.
 const RECALLS_LISTED_MAX: u16 = 100;
 
+/// A further write gets 429. That leaves room for others in the store's queue.
+const WRITES_PER_HOLDER_MAX: usize = 1_024;
+/// A further read waits. That leaves reading threads for others.
+const READS_PER_HOLDER_MAX: usize = 4;
+
 pub struct Relay {
-    pub store: Store,
-    pub revocations: Revocations,
-    pub quota: u64,
+    store: Store,
+    revocations: Revocations,
+    peers: Vec<Arc<Peer>>,
+    quota: u64,
+    writes: Shares,
+    reads: Shares,
+}
+
+impl Relay {
+    pub fn new(store: Store, revocations: Revocations, peers: Vec<Arc<Peer>>, quota: u64) -> Self {
+        let (writes, reads) =
+            (Shares::new(WRITES_PER_HOLDER_MAX), Shares::new(READS_PER_HOLDER_MAX));
+        Self { store, revocations, peers, quota, writes, reads }
+    }
 }
 
 pub fn routes(relay: Arc<Relay>) -> Router {
@@ -35,6 +54,7 @@ pub fn routes(relay: Arc<Relay>) -> Router {
         .route("/v1/messages/{sender}/{key}", get(fetch))
         .route("/v1/messages", get(list_all))
         .route("/v1/recalls", get(list_recalls))
+        .route("/v1/status", get(status))
         .route("/livez", get(async || "ok\n"))
         .layer(from_fn_with_state(relay.clone(), admit))
         .with_state(relay)
@@ -51,6 +71,20 @@ async fn admit(
     relay.revocations.admit(certificate)?;
     let caller =
         certificate.identity.caller().ok_or_else(|| forbidden("a member or an operator"))?;
+    let _place = if request.method() == Method::PUT {
+        let busy = |_| {
+            Problem::new(
+                Class::RateLimited,
+                "rate_limited",
+                "too many of your messages wait for the disk",
+            )
+        };
+        Some(relay.writes.of(&certificate.identity).try_acquire_owned().map_err(busy)?)
+    } else if request.uri().path() != "/livez" {
+        relay.reads.of(&certificate.identity).acquire_owned().await.ok()
+    } else {
+        None
+    };
     request.extensions_mut().insert(caller);
     Ok(next.run(request).await)
 }
@@ -101,8 +135,14 @@ async fn fetch(
     Path((sender, key)): Path<(String, String)>,
 ) -> Result<Vec<u8>, Failure> {
     let sender = text::member(&sender)?;
+    // Until then, this relay's disk may be empty or old.
+    let has_caught_up = relay.peers.iter().all(|peer| peer.behind_by().is_some());
     match relay.store.get(sender, key).await.map_err(unavailable)? {
         Some((to, body)) if caller.acts_for(sender) || caller.acts_for(to) => Ok(body),
+        _ if !has_caught_up => {
+            Err(retry(CATCHING_UP, "this relay may not have copied the message yet; ask another")
+                .into())
+        }
         _ => Err(Problem::new(
             Class::NotFound,
             "unknown_message",
@@ -133,6 +173,20 @@ async fn list_all(
     }
     let listing = relay.store.list(None, query_of::<After>(&uri)?.after, LISTED_MAX);
     Ok(Json(listing.await.map_err(unavailable)?))
+}
+
+/// A member is shown only its own usage.
+async fn status(
+    State(relay): State<Arc<Relay>>,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<Value>, Failure> {
+    let mut used = relay.store.usage().await.map_err(unavailable)?;
+    used.retain(|&member, _| caller.acts_for(member));
+    let peers = Vec::from_iter(relay.peers.iter().map(|peer| {
+        let behind_ms = peer.behind_by().map(|time| time.as_millis() as u64);
+        json!({ "address": *peer.link.address, "up": peer.link.is_up(), "behind_ms": behind_ms })
+    }));
+    Ok(Json(json!({ "peers": peers, "quota_bytes": relay.quota, "used_bytes": used })))
 }
 
 fn forbidden(whose: &str) -> Problem {

@@ -5,6 +5,7 @@
 //!
 //! Invariant: a message is acknowledged, listed or served only once it is durable.
 
+use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -169,6 +170,15 @@ impl Store {
         .await
     }
 
+    /// The bytes that count against each member's quota.
+    pub async fn usage(&self) -> Result<BTreeMap<MemberId, i64>> {
+        self.read(|database| {
+            let mut query = database.prepare_cached("SELECT member, bytes FROM usage")?;
+            query.query_map([], |row| Ok((member(row, 0)?, row.get(1)?)))?.collect()
+        })
+        .await
+    }
+
     pub async fn copied_through(&self, peer: String) -> Result<Position> {
         self.read(move |database| {
             let query = "SELECT copied_through FROM peers WHERE address = ?";
@@ -238,7 +248,8 @@ fn prepare(directory: &Path, file: &Path) -> Result<Connection> {
     // A process that was killed may have left a commit that it had not synced. The checkpoint syncs it.
     database.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;
-        PRAGMA cache_size = -65536; PRAGMA temp_store = MEMORY; PRAGMA wal_checkpoint(TRUNCATE);",
+        PRAGMA cache_size = -65536; PRAGMA temp_store = MEMORY; PRAGMA journal_size_limit = 67108864;
+        PRAGMA wal_checkpoint(TRUNCATE);",
     )?;
     let setup = database.transaction_with_behavior(TransactionBehavior::Immediate)?;
     match setup.query_one("PRAGMA user_version", [], |row| row.get::<_, u32>(0))? {
