@@ -22,6 +22,18 @@ impl Replicator {
         }
     }
 
+    /// Whether the packet may wait a little, to leave together with this node's next acknowledgement. It brings a
+    /// learner entries that this node is about to fsync. The learner can do nothing with them until they commit.
+    pub fn precedes_an_acknowledgement(&self, to: NodeId, packet: &Packet) -> bool {
+        let Body::Groups(messages) = &packet.body else { return false };
+        messages.iter().all(|sent| match (&sent.message, self.replicas.get(sent.group)) {
+            (Message::Append(append), Some(replica)) => {
+                replica.will_acknowledge_to_learner(to, append.end().position.index)
+            }
+            _ => false,
+        })
+    }
+
     /// The node whose packet this is. Only a neighbour may speak for another, and only to pass on its appends.
     /// Otherwise the witness could pose as a leader, or one node could cast the votes of several.
     pub(super) fn author(&self, from: NodeId, packet: &Packet) -> Option<NodeId> {
