@@ -197,6 +197,7 @@ impl View {
 #[derive(Debug)]
 pub(crate) struct PeerView {
     pub commit_time: Time,
+    pub witness_delay: Option<Time>,
     pub may_report_to: NodeSet,
     /// Only the nodes that are not serving.
     pub drain_states: Vec<(NodeId, DrainState)>,
@@ -216,6 +217,7 @@ impl PeerView {
         let states = topology.nodes().map(|node| (node, replicator.drain_state(node)));
         Self {
             commit_time: replicator.commit_time(),
+            witness_delay: replicator.witness_delay(),
             may_report_to: topology.nodes().filter(|&it| replicator.may_report_to(it)).collect(),
             drain_states: states.filter(|&(_, state)| state != DrainState::Serving).collect(),
             listening: for_each_group(Replicator::is_listening),

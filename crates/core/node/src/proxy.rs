@@ -276,6 +276,10 @@ impl ReplicatorProxy {
         self.peers.commit_time
     }
 
+    pub fn witness_delay(&self) -> Option<Time> {
+        self.peers.witness_delay
+    }
+
     pub fn may_report_to(&self, peer: NodeId) -> bool {
         self.peers.may_report_to.has(peer)
     }
