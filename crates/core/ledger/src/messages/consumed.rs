@@ -1,7 +1,8 @@
 //! The body of a receipt: what a partition took from the others in an epoch.
 //!
 //! These bodies are most of a log, so they are packed. Transfers are [`Rows`], and a vote or a verdict
-//! that has its usual value takes a bit or less. Every message is read back exactly as it was sent.
+//! that has its usual value takes a bit or less. A body with many steps is compressed too. Every message is read
+//! back exactly as it was sent.
 
 use model::encoding::{Decoder, encode};
 use model::{Outcome, PartitionId};
@@ -11,12 +12,14 @@ use serde::de::DeserializeOwned;
 use crate::epoch::Phase;
 use crate::messages::shared::SharedBody;
 use crate::messages::steps::StepRequests;
-use crate::messages::{Body, CreditVote, Requests, Times, Verdicts, Votes};
+use crate::messages::{Body, CreditVote, Requests, Times, Verdicts, Votes, compression};
 use crate::request::rows::Rows;
 
 /// Begins a packed body. The bodies of data format 17 and earlier are plain postcard and begin with a
 /// number, and postcard ends no number with a zero byte.
 const PACKED: [u8; 2] = [0x80, 0];
+/// The same, if all that follows the times is compressed.
+const COMPRESSED: [u8; 2] = [0x81, 0];
 /// A shorter list whose values are all usual is stored as its length.
 const SHORT_LIST: usize = 64;
 
@@ -34,7 +37,9 @@ impl Consumed {
     ) -> Vec<u8> {
         let (mut bytes, mut rows) = (Vec::with_capacity(256), Rows::default());
         encode(&(PACKED, times), &mut bytes);
+        let (header_len, mut has_steps) = (bytes.len(), false);
         for (sender, body) in messages {
+            has_steps |= body.has_steps();
             let header = u32::from(sender.0) << 3 | (body.phase() as u32) << 1;
             if let Some((Requests { receipts, .. }, steps)) = body.as_wide_requests() {
                 let rest = Requests { receipts: receipts.clone(), ..Requests::default() };
@@ -49,16 +54,26 @@ impl Consumed {
             }
             pack_transfers(body, &mut rows, &mut bytes);
         }
+        // Rows have little left that repeats.
+        if has_steps && let Some(compressed) = compression::compress(&bytes[header_len..]) {
+            bytes[..COMPRESSED.len()].copy_from_slice(&COMPRESSED);
+            bytes.splice(header_len.., compressed);
+        }
         bytes
     }
 
     pub fn unpack(bytes: &[u8]) -> Option<Self> {
-        let Some(packed) = bytes.strip_prefix(&PACKED) else {
+        let Some((&form @ (PACKED | COMPRESSED), packed)) = bytes.split_first_chunk() else {
             let (times, messages) = postcard::from_bytes(bytes).ok()?;
             return Some(Self { times, messages });
         };
         let (mut decoder, mut rows) = (Decoder(packed), Rows::default());
         let mut consumed = Self { times: decoder.take().ok()?, messages: Vec::with_capacity(16) };
+        let plain;
+        if form == COMPRESSED {
+            plain = compression::decompress(decoder)?;
+            decoder = Decoder(&plain);
+        }
         while !decoder.0.is_empty() {
             let header = decoder.number()?;
             let mut body = match header & 1 {
@@ -79,9 +94,10 @@ impl Consumed {
         Some(consumed)
     }
 
-    /// Reads only the times, with which both forms begin.
+    /// Reads only the times, with which every form begins.
     pub fn times_in(bytes: &[u8]) -> Option<Times> {
-        postcard::from_bytes(bytes.strip_prefix(&PACKED).unwrap_or(bytes)).ok()
+        let packed = [PACKED, COMPRESSED].iter().find_map(|form| bytes.strip_prefix(form));
+        postcard::from_bytes(packed.unwrap_or(bytes)).ok()
     }
 }
 
@@ -172,7 +188,35 @@ fn unpack_list<T: Copy + DeserializeOwned>(usual: T, decoder: &mut Decoder) -> O
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::messages::codec::tests::requests;
     use crate::{DeclineReason, Timestamp};
+
+    #[test]
+    fn many_steps_are_compressed_and_read_back_unless_a_byte_has_changed() {
+        let times = Times { greatest: Timestamp(128), sum: u64::MAX };
+        let consumed = |kinds, copies| {
+            let keys = Vec::from_iter(requests().take(kinds)).repeat(copies);
+            let steps = Some(StepRequests { keys, ..StepRequests::default() }.into());
+            let body = Body::Requests(Requests { steps, ..Requests::default() }).into();
+            Consumed { times, messages: vec![(PartitionId(1), body)] }
+        };
+        let pack =
+            |it: &Consumed| Consumed::pack(times, it.messages.iter().map(|it| (it.0, &it.1)));
+        for (kinds, copies, form) in [(2, 2, PACKED), (8, 4, COMPRESSED), (1, 9_000, PACKED)] {
+            let packed = pack(&consumed(kinds, copies));
+            assert!(packed.starts_with(&form), "{kinds} steps, {copies} times");
+            assert_eq!(Consumed::unpack(&packed), Some(consumed(kinds, copies)));
+            assert_eq!(Consumed::times_in(&packed), Some(times));
+        }
+        let packed = pack(&consumed(8, 4));
+        for len in 0..packed.len() {
+            assert_eq!(Consumed::unpack(&packed[..len]), None);
+            // The seal notices one that is read as other messages. None may panic.
+            let mut changed = packed.clone();
+            changed[len] ^= 0xff;
+            Consumed::unpack(&changed);
+        }
+    }
 
     #[test]
     fn lists_of_any_length_with_any_unusual_values_are_read_as_they_were_written() {

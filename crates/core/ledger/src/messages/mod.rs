@@ -12,11 +12,12 @@
 //! | `shared` | How replicas on one node share a message |
 //! | `checksums` | What shows that a message has changed |
 //! | `receipt` | How a replica replays its log alone, and how a wrong result is caught |
-//! | `consumed`, `codec` | How a receipt packs its messages |
+//! | `consumed`, `codec`, `compression` | How a receipt packs its messages |
 
 pub(crate) mod admin;
 mod checksums;
 pub(crate) mod codec;
+mod compression;
 pub(crate) mod consumed;
 pub(crate) mod receipt;
 pub(crate) mod shared;
@@ -255,6 +256,14 @@ impl Body {
             Self::Requests(_) => Phase::Requests,
             Self::Votes(_) => Phase::Votes,
             Self::Verdicts(_) => Phase::Verdicts,
+        }
+    }
+
+    pub fn has_steps(&self) -> bool {
+        match self {
+            Self::Requests(it) => it.steps.is_some(),
+            Self::Votes(it) => it.steps.is_some(),
+            Self::Verdicts(it) => it.steps.is_some(),
         }
     }
 
