@@ -126,6 +126,26 @@ fn packet_lengths(world: &mut World, from: u8, to: u8) -> Vec<usize> {
 }
 
 #[test]
+fn only_a_learners_entries_wait_for_an_acknowledgement_and_only_until_they_are_fsynced() {
+    let mut world = idle_world();
+    world.node(1).propose(GROUP, "entry".into());
+    let (now, mut effects) = (world.now, Vec::new());
+    world.node(1).poll(now, &mut effects);
+    let waiting = |world: &mut World| {
+        let waits = |effect: &Effect| match effect {
+            Effect::Send(to, packet) => {
+                world.node(1).precedes_an_acknowledgement(*to, packet).then_some(to.0)
+            }
+            _ => None,
+        };
+        Vec::from_iter(effects.iter().filter_map(waits))
+    };
+    assert_eq!(waiting(&mut world), [3]);
+    world.node(1).log_written(now, MS);
+    assert!(waiting(&mut world).is_empty());
+}
+
+#[test]
 fn the_appends_of_all_groups_share_a_packet() {
     let mut world = idle_world();
     (0..GROUPS).for_each(|group| world.node(1).propose(GroupId(group), "entry".into()));
