@@ -84,6 +84,7 @@ These ten decisions explain the system, and are best read in this order.
 - [182 Pack the receipts and the entries, and keep the receipts' bodies](decisions/182-pack-receipts-and-keep-their-bodies.md)
 - [1280 Receipts keep their bodies, and are packed on another thread](decisions/1280-receipts-are-packed-on-another-thread.md)
 - [1281 The clocks are estimated once for an epoch](decisions/1281-clocks-are-estimated-once-for-an-epoch.md)
+- [1282 An epoch costs packets and wake-ups, and not six logs](decisions/1282-fewer-packets-for-an-epoch.md)
 - [183 Replicas with much to do execute on several threads](decisions/183-replay-on-several-threads.md)
 - [184 One partition decides an ordered batch, from quotes of the other partitions' funds](decisions/184-an-ordered-batch-in-one-epoch.md)
 - [263 The checker explains each payment by one first step, and `verify` recounts the totals](decisions/263-checking-payments-from-outside.md)

@@ -27,6 +27,20 @@ so the other thread decides only when a receipt is logged. The simulator drops a
 
 A small epoch is packed in place, since a wake-up costs more. Nothing waits on a lock: if both threads pack a receipt, the first result is kept.
 
+## Compression
+
+That thread has time to spare, so it also compresses a body with steps, from 1 KiB on. These are the receipts of `bench --confirmed`, with its varied references:
+
+| | Bytes a payment, in each of six logs | The packing thread, µs a payment |
+|---|---|---|
+| Packed | 292 | 3.9 |
+| **And `zstd` at level 1** | **203** | **6.7** |
+
+At 12,000 payments a second a fifth of those bytes were in bodies too small to compress. Offline, large bodies shrank to 0.63 at level -1, 0.58 at level 1 and 0.57 at level 3.
+Plain transfers' rows [hardly shrink](182-pack-receipts-and-keep-their-bodies.md), and are left alone. A replica that keeps up never reads a body. A replay pays about 0.6 µs a payment.
+
+**Commands are not compressed.** They would shrink from about 180 bytes to 120. But the leader would spend 1.5 µs a payment before the entry could leave, and every node 0.5 before it could execute it.
+
 ## The check keeps its effect
 
 The leader used to decode the receipt from the entry's bytes, and compare it with the seal. Now the packing thread takes a CRC of the bytes, and then decodes them and
