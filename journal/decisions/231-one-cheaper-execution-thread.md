@@ -1,6 +1,6 @@
 # 231 Execution stays on one thread, and costs less
 
-**Status:** In the product. It replaces [183](183-replay-on-several-threads.md)'s pool. [232](232-short-queues-in-an-overload.md) has the overload.
+**Status:** In the product, but for its pool, which [1222](1222-partitions-on-fixed-threads.md) replaces. It replaces [183](183-replay-on-several-threads.md)'s pool. [232](232-short-queues-in-an-overload.md) has the overload.
 
 - At 250,000/s the leader's execution thread was nearly full, so every small stall left a long queue.
 - Executing a transfer now takes about 30% less time, with the same bytes and digests, and live epochs no longer wait for a pool.

@@ -15,6 +15,7 @@ MIMALLOC_PURGE_DELAY=-1 cargo run --release
 | `RULES`, `SEED` | The newest, 1 | |
 | `EVICT` | 1,000,000 | Bytes that other work touches between two epochs |
 | `CHECKPOINT` | 0 | 1 takes an image of each partition halfway, and keeps it |
+| `POOL` | 0 | 1 runs the passes in the server's pool of threads, and times them by the clock |
 | `PERF` | | A file for `perf record`, which begins after the warm-up |
 
 Under rules 8, the digest that it prints must not change from one commit to the next.

@@ -6,12 +6,36 @@ use std::time::Duration;
 use cpu_time::ThreadTime;
 use ledger::*;
 
+// The server's pool, which is given chores of this program in place of a node's.
+extern crate self as node;
+#[path = "../../../crates/runtime/server/src/execution_pool.rs"]
+mod execution_pool;
+
+fn spawn(_name: &str, work: impl FnOnce() + Send + 'static) {
+    std::thread::spawn(work);
+}
+
+pub struct Chore(Box<Executor>, Vec<Event>);
+
+impl Chore {
+    fn place(&self) -> usize {
+        self.0.partition().id().index()
+    }
+
+    fn run(mut self) -> Self {
+        while self.0.advance(&mut self.1).unwrap() != Advance::Blocked {}
+        self
+    }
+}
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The leaders log receipts once a tick.
 const EPOCHS_PER_TICK: u64 = 6;
 const PLACEMENT: Placement = Placement { key: [1; 16], partitions: std::num::NonZero::new(6).unwrap() };
+
+static IS_POOLED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| setting("POOL", 0) == 1);
 
 fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| text.parse().unwrap())
@@ -31,11 +55,20 @@ fn lead(executor: &Executor, epoch: u64, commands: Vec<Command>) -> Vec<u8> {
 
 /// All that is timed.
 #[inline(never)]
-fn follow(executors: &mut [Executor], epoch: u64, payloads: &[Vec<u8>], events: &mut Vec<Event>) {
+fn follow(executors: &mut Vec<Box<Executor>>, epoch: u64, payloads: &[Vec<u8>], events: &mut Vec<Event>) {
     for (executor, payload) in executors.iter_mut().zip(payloads) {
         executor.commit(Entry::unpack(payload).unwrap()).unwrap();
     }
-    let mut has_advanced = true;
+    let mut has_advanced = !*IS_POOLED;
+    while *IS_POOLED && executors.iter().any(|it| it.weight_of_next_pass().is_some()) {
+        let mut done = execution_pool::run_side_by_side(executors.drain(..).map(|it| Chore(it, Vec::new())).collect());
+        done.sort_unstable_by_key(Chore::place);
+        for Chore(executor, mut answers) in done {
+            executors.push(executor);
+            events.append(&mut answers);
+        }
+        Executor::share_messages(executors);
+    }
     while Executor::share_messages(executors) | std::mem::take(&mut has_advanced) {
         for executor in &mut *executors {
             has_advanced |= executor.advance(events).unwrap() != Advance::Blocked;
@@ -88,7 +121,7 @@ impl Random {
 }
 
 /// Returns the last epoch.
-fn open_accounts(executors: &mut [Executor], accounts: u64) -> u64 {
+fn open_accounts(executors: &mut Vec<Box<Executor>>, accounts: u64) -> u64 {
     let rules = (setting("RULES", Rules::NEWEST.get().into()) as u8).try_into().unwrap();
     let epochs = accounts.div_ceil(6_000).next_multiple_of(EPOCHS_PER_TICK);
     for epoch in 1..=epochs {
@@ -110,7 +143,7 @@ fn open_accounts(executors: &mut [Executor], accounts: u64) -> u64 {
 fn main() {
     let (accounts, per_epoch) = (setting("ACCOUNTS", 3_000_000), setting("PER_EPOCH", 100));
     let (open, is_plain) = (setting("OPEN", 100_000), setting("PLAIN", 0) == 1);
-    let mut executors = Vec::from_iter(PLACEMENT.all().map(|id| Executor::new(Partition::new(id, PLACEMENT))));
+    let mut executors = Vec::from_iter(PLACEMENT.all().map(|id| Box::new(Executor::new(Partition::new(id, PLACEMENT)))));
     let mut random = Random(setting("SEED", 1));
     // A payee answers after 1 to 100 of these, which is 21.5 on average.
     let unit_of_lag = open as f64 / per_epoch as f64 / 21.5;
@@ -150,9 +183,9 @@ fn main() {
         }
         let payloads = Vec::from_iter(executors.iter().zip(commands).map(|(it, all)| lead(it, epoch, all)));
         std::hint::black_box(&mut other_work).iter_mut().step_by(8).for_each(|it| *it += 1);
-        let began = ThreadTime::now();
+        let (began, by_the_clock) = (ThreadTime::now(), std::time::Instant::now());
         follow(&mut executors, epoch, &payloads, &mut events);
-        times.push(began.elapsed());
+        times.push(if *IS_POOLED { by_the_clock.elapsed() } else { began.elapsed() });
         for executor in executors.iter_mut().filter(|_| epoch == checkpoint_at) {
             let began = ThreadTime::now();
             images.push(executor.partition_mut().image_without_copying());

@@ -1,102 +1,159 @@
-//! The threads on which a node's replicas execute side by side. They sleep unless the node replays a
-//! log, opens accounts in bulk or has fallen behind.
+//! The threads on which a node's replicas execute side by side. They sleep unless execution would take over
+//! half of one thread: under a high load, and while the node replays a log or opens accounts in bulk.
 //!
-//! The caller works through the list too, and waits only for what a helper has begun. On a machine with
-//! no core to spare, it therefore does nearly everything itself, and is no slower than one thread. A
-//! library's scoped pool would make it wait until each helper had been given a core.
+//! Each partition stays with one thread, and its data in that core's cache. The passes of an epoch follow each
+//! other sooner than a thread could sleep and wake, so a thread spins for a moment before it sleeps.
+//!
+//! The caller has partitions too, and then takes those of any helper that has not begun. On a machine with no
+//! core to spare, it therefore does nearly everything itself. A library's scoped pool would make it wait until
+//! each helper had been given a core.
 
 use std::num::NonZeroUsize;
-use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard};
+use std::sync::{Arc, LazyLock, Mutex, mpsc};
+use std::time::{Duration, Instant};
 
 use node::Chore;
 
-/// With the caller's thread, that is one for each partition of a usual cluster, and two to spare.
-const HELPERS_MAX: usize = 7;
+/// That is one for each partition of a usual cluster, and two to spare.
+const THREADS_MAX: usize = 8;
+const SPIN: Duration = Duration::from_micros(30);
+/// The work of this long decides how many threads share the next.
+const WINDOW: Duration = Duration::from_millis(20);
 const UNPOISONED: &str = "a panic ends the process";
 
-static POOL: LazyLock<Arc<Pool<Chore>>> = LazyLock::new(|| {
+static POOL: LazyLock<Mutex<(Pool<Chore>, Demand)>> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    Pool::start((cores - 1).min(HELPERS_MAX), Chore::run)
+    Mutex::new((Pool::start(cores.min(THREADS_MAX), Chore::run), Demand::new(Instant::now())))
 });
 
-/// Only the process's one execution stage may call it.
 pub(crate) fn run_side_by_side(chores: Vec<Chore>) -> Vec<Chore> {
-    POOL.run_all(chores)
+    let (pool, demand) = &mut *POOL.lock().expect(UNPOISONED);
+    let threads = demand.threads(Instant::now());
+    let (done, spent) = pool.run_all(chores, threads, Chore::place);
+    demand.spent += spent;
+    done
+}
+
+/// How many threads the chores have lately called for.
+struct Demand {
+    since: Instant,
+    /// The time that they have taken since then, on all threads together.
+    spent: Duration,
+    threads: usize,
+}
+
+impl Demand {
+    fn new(since: Instant) -> Self {
+        Self { since, spent: Duration::ZERO, threads: 1 }
+    }
+
+    /// Three threads divide six partitions evenly. Each change moves partitions between caches, so there are
+    /// few steps, and a number is given up only well below the work that led to it.
+    fn threads(&mut self, now: Instant) -> usize {
+        if now >= self.since + WINDOW {
+            let threads = match (self.spent.div_duration_f32(now - self.since), self.threads) {
+                (1.8.., _) | (1.5.., THREADS_MAX) => THREADS_MAX,
+                (0.55.., _) | (0.45.., 2..) => 3,
+                _ => 1,
+            };
+            *self = Self { threads, ..Self::new(now) };
+        }
+        self.threads
+    }
 }
 
 struct Pool<T> {
     run: fn(T) -> T,
-    lists: Mutex<Lists<T>>,
-    has_work: Condvar,
-    has_result: Condvar,
+    helpers: Vec<Helper<T>>,
+    results: mpsc::Receiver<Finished<T>>,
 }
 
-struct Lists<T> {
-    waiting: Vec<T>,
-    done: Vec<T>,
+struct Helper<T> {
+    /// Its chores, until it or the caller takes them.
+    waiting: Arc<Mutex<Vec<T>>>,
+    bell: mpsc::SyncSender<()>,
 }
+
+/// One thread's chores, and how long they took.
+type Finished<T> = (Vec<T>, Duration);
 
 impl<T: Send + 'static> Pool<T> {
-    fn start(helpers: usize, run: fn(T) -> T) -> Arc<Self> {
-        let lists = Mutex::new(Lists { waiting: Vec::new(), done: Vec::new() });
-        let pool =
-            Arc::new(Self { run, lists, has_work: Condvar::new(), has_result: Condvar::new() });
-        for number in 0..helpers {
-            let pool = pool.clone();
+    fn start(threads: usize, run: fn(T) -> T) -> Self {
+        let (report, results) = mpsc::channel();
+        let start_helper = |number| {
+            let (waiting, (bell, rings)) = (Arc::<Mutex<_>>::default(), mpsc::sync_channel(1));
+            let (list, report) = (waiting.clone(), report.clone());
             crate::spawn(&format!("execution-{number}"), move || {
-                loop {
-                    drop(pool.has_work.wait_while(pool.lock(), |it| it.waiting.is_empty()));
-                    pool.work();
-                    pool.has_result.notify_one();
+                while receive(&rings).is_some() {
+                    let chores = take(&list);
+                    if !chores.is_empty() && report.send(run_each(chores, run)).is_err() {
+                        return;
+                    }
                 }
             });
+            Helper { waiting, bell }
+        };
+        Self { run, helpers: (1..threads).map(start_helper).collect(), results }
+    }
+
+    /// Chores with the same `place` go to the same thread, for as long as their number stays.
+    fn run_all(&self, chores: Vec<T>, threads: usize, place: fn(&T) -> usize) -> Finished<T> {
+        let (count, helpers) = (chores.len(), &self.helpers[..self.helpers.len().min(threads - 1)]);
+        let mut lists = Vec::from_iter((0..=helpers.len()).map(|_| Vec::new()));
+        chores.into_iter().for_each(|chore| lists[place(&chore) % (1 + helpers.len())].push(chore));
+        let own = lists.remove(0);
+        for (helper, list) in helpers.iter().zip(lists).filter(|(_, list)| !list.is_empty()) {
+            *helper.waiting.lock().expect(UNPOISONED) = list;
+            // It fails only if the bell has rung already.
+            let _ = helper.bell.try_send(());
         }
-        pool
-    }
-
-    fn run_all(&self, chores: Vec<T>) -> Vec<T> {
-        let count = chores.len();
-        self.lock().waiting = chores;
-        self.work();
-        let lists = self.has_result.wait_while(self.lock(), |it| it.done.len() < count);
-        std::mem::take(&mut lists.expect(UNPOISONED).done)
-    }
-
-    fn work(&self) {
-        while let Some(chore) = self.take() {
-            let done = (self.run)(chore);
-            self.lock().done.push(done);
+        let (mut done, mut spent) = run_each(own, self.run);
+        let mut not_begun = helpers.iter().map(|helper| take(&helper.waiting));
+        while done.len() < count {
+            let (more, time) = match not_begun.next() {
+                Some(chores) => run_each(chores, self.run),
+                None => receive(&self.results).expect(UNPOISONED),
+            };
+            done.extend(more);
+            spent += time;
         }
+        (done, spent)
     }
+}
 
-    /// Whoever leaves a chore behind wakes one more helper, so short chores wake few.
-    fn take(&self) -> Option<T> {
-        let mut lists = self.lock();
-        let (chore, is_last) = (lists.waiting.pop(), lists.waiting.is_empty());
-        drop(lists);
-        if !is_last {
-            self.has_work.notify_one();
+fn take<T>(list: &Mutex<Vec<T>>) -> Vec<T> {
+    std::mem::take(&mut list.lock().expect(UNPOISONED))
+}
+
+fn run_each<T>(chores: Vec<T>, run: fn(T) -> T) -> Finished<T> {
+    let began = Instant::now();
+    (chores.into_iter().map(run).collect(), began.elapsed())
+}
+
+fn receive<T>(channel: &mpsc::Receiver<T>) -> Option<T> {
+    let began = Instant::now();
+    while began.elapsed() < SPIN {
+        if let Ok(item) = channel.try_recv() {
+            return Some(item);
         }
-        chore
+        std::hint::spin_loop();
     }
-
-    fn lock(&self) -> MutexGuard<'_, Lists<T>> {
-        self.lists.lock().expect(UNPOISONED)
-    }
+    channel.recv().ok()
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Barrier;
+    use std::thread::{self, ThreadId};
 
     use super::*;
 
     #[test]
     fn every_chore_runs_once_with_any_number_of_helpers() {
         for helpers in [0, 1, 7] {
-            let pool = Pool::start(helpers, |number: usize| number + 1);
-            for len in (0..9).cycle().take(2_000) {
-                let mut done = pool.run_all((0..len).collect());
+            let pool = Pool::start(1 + helpers, |number: usize| number + 1);
+            for (len, threads) in (0..9).cycle().zip([1, 3, 8, 8].into_iter().cycle()).take(2_000) {
+                let (mut done, _) = pool.run_all((0..len).collect(), threads, |&number| number);
                 done.sort_unstable();
                 assert!(done.into_iter().eq(1..=len));
             }
@@ -104,14 +161,34 @@ mod tests {
     }
 
     #[test]
-    fn long_chores_all_run_at_the_same_time() {
-        let pool = Pool::start(5, |all_have_begun: Arc<Barrier>| {
+    fn long_chores_all_run_at_the_same_time_and_each_stays_with_its_thread() {
+        type Long = (usize, Arc<Barrier>, Option<ThreadId>);
+        let pool = Pool::start(6, |(place, all_have_begun, _): Long| {
             all_have_begun.wait();
-            all_have_begun
+            (place, all_have_begun, Some(thread::current().id()))
         });
-        for _ in 0..20 {
+        let threads_of_a_round = || {
             let barrier = Arc::new(Barrier::new(6));
-            assert_eq!(pool.run_all(vec![barrier; 6]).len(), 6);
-        }
+            let chores = (0..6).map(|place| (place, barrier.clone(), None)).collect();
+            let (mut done, _) = pool.run_all(chores, 6, |chore| chore.0);
+            done.sort_unstable_by_key(|chore| chore.0);
+            Vec::from_iter(done.into_iter().map(|chore| chore.2.unwrap()))
+        };
+        let first = threads_of_a_round();
+        assert_eq!(first.len(), 6);
+        (0..20).for_each(|_| assert_eq!(threads_of_a_round(), first));
+    }
+
+    #[test]
+    fn helpers_are_woken_only_while_one_thread_would_be_over_half_full() {
+        let (mut now, busy) = (Instant::now(), [0.1, 0.5, 0.6, 0.5, 2.0, 1.6, 1.0, 0.4]);
+        let mut demand = Demand::new(now);
+        let threads = busy.map(|share| {
+            (demand.spent, now) = (WINDOW.mul_f32(share), now + WINDOW);
+            demand.threads(now)
+        });
+        assert_eq!(threads, [1, 1, 3, 3, THREADS_MAX, THREADS_MAX, 3, 1]);
+        demand.spent = WINDOW;
+        assert_eq!(demand.threads(now + 10 * WINDOW), 1, "a burst is forgotten after a pause");
     }
 }

@@ -38,8 +38,8 @@ use crate::messages::shared::SharedBody;
 use crate::passes::routes::{self, Routes};
 use crate::passes::transfers::CreditRows;
 use crate::{
-    AfterLoss, Answers, AuditLog, Command, Divergence, Entry, Epoch, Event, ExecutionDigest,
-    Partition, PassMessage, Receipt, Step,
+    AfterLoss, Answers, AuditLog, Divergence, Entry, Epoch, Event, ExecutionDigest, Partition,
+    PassMessage, Receipt, Step,
 };
 
 #[derive(Debug)]
@@ -73,8 +73,6 @@ pub struct Executor {
 struct RunningEpoch {
     sealed: SealedEntry,
     routes: Routes,
-    /// That of the entry's commands.
-    weight: usize,
     credit_rows: CreditRows,
 }
 
@@ -145,9 +143,20 @@ impl Executor {
         self.sent() <= Step::of(self.partition.epoch().next(), Phase::Votes)
     }
 
-    /// How much work this partition's entry holds, in the first epoch that has begun and not finished.
-    pub fn weight_of_running_epoch(&self) -> usize {
-        self.running.front().map_or(0, |epoch| epoch.weight)
+    /// How much work this partition's entry holds, in the epoch of the pass that [`Self::advance`] would run. It is
+    /// `None` if that waits for an entry or a message, or for a receipt to be read.
+    pub fn weight_of_next_pass(&self) -> Option<usize> {
+        let step = self.sent();
+        if step.phase() == Phase::Requests && step.epoch() <= self.logged {
+            let entry = self.entries.front().filter(|it| it.entry.epoch == step.epoch());
+            return Some(entry.map_or(0, |sealed| sealed.weight));
+        }
+        let needed = match step.phase() {
+            _ if step.epoch() != self.partition.epoch().next() => Phase::Verdicts,
+            Phase::Votes => Phase::Requests,
+            _ => Phase::Votes,
+        };
+        self.inbox.complete(needed).and(self.running.front()).map(|epoch| epoch.sealed.weight)
     }
 
     /// Has [`Partition::begin_after_loss`] called as the epoch after this one begins. It must come before
@@ -320,13 +329,7 @@ impl Executor {
         let (requests, routes) = routes::split(&self.entries[0].entry, &self.partition.placement());
         self.entries[0].check()?;
         let sealed = self.entries.pop_front().expect("it has been split");
-        let weight = sealed.entry.commands.iter().map(Command::weight).sum();
-        self.running.push_back(RunningEpoch {
-            sealed,
-            routes,
-            weight,
-            credit_rows: CreditRows::default(),
-        });
+        self.running.push_back(RunningEpoch { sealed, routes, credit_rows: CreditRows::default() });
         self.send(requests.into_iter().map(Body::Requests));
         Ok(())
     }
@@ -356,10 +359,10 @@ impl Executor {
 
     fn finish_epoch(&mut self, events: &mut Vec<Event>) -> Result<Advance, Divergence> {
         let Some(received) = self.inbox.take() else { return Ok(Advance::Blocked) };
-        let RunningEpoch { sealed, weight, credit_rows, .. } =
+        let RunningEpoch { sealed, credit_rows, .. } =
             self.running.pop_front().expect("an epoch runs");
         sealed.check()?;
-        let entry = sealed.entry;
+        let SealedEntry { entry, weight, .. } = sealed;
         let (epoch, partition, votes) = (entry.epoch, &mut self.partition, received.votes());
         let (weight, rules) = (weight + credit_rows.transfers.len(), partition.rules());
 
@@ -441,8 +444,8 @@ mod tests {
     use super::*;
     use crate::messages::Verdicts;
     use crate::{
-        ArchiveOffset, Balance, CallRef, Decision, DeclineReason, Opening, Outcome, Placement,
-        Request, Transfer, TransferId,
+        ArchiveOffset, Balance, CallRef, Command, Decision, DeclineReason, Opening, Outcome,
+        Placement, Request, Transfer, TransferId,
     };
 
     /// One partition that has committed a transfer of 5, and has run this many steps of its epoch.

@@ -8,12 +8,15 @@ use crate::{Command, Divergence, Entry};
 #[derive(Debug)]
 pub(super) struct SealedEntry {
     pub entry: Entry,
+    /// That of its commands.
+    pub weight: usize,
     checksum: u64,
 }
 
 impl SealedEntry {
     pub fn new(entry: Entry) -> Self {
-        Self { checksum: checksum_of(&entry), entry }
+        let weight = entry.commands.iter().map(Command::weight).sum();
+        Self { checksum: checksum_of(&entry), weight, entry }
     }
 
     pub fn check(&self) -> Result<(), Divergence> {

@@ -3,8 +3,8 @@
 //! The replicas go through an epoch's passes side by side, and share their messages by reference. One
 //! that lacks a message from another machine waits, and the others go on as far as they can.
 //!
-//! Replicas that each have much to do, as in a restart or an import, run on several threads at once.
-//! Each then has its own log and its own outbox, and the outboxes are joined in the order of the
+//! Replicas that have much to do, under a high load or in a restart or an import, are handed to the host, which
+//! may run them on several threads at once. Each then has its own log and its own outbox, and the outboxes are joined in the order of the
 //! partitions. So nothing depends on how the threads are scheduled.
 
 use ledger::{Divergence, Executor, PartitionId};
@@ -12,7 +12,7 @@ use ledger::{Divergence, Executor, PartitionId};
 use super::{Replica, Replicas};
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
-use crate::{Tuning, group};
+use crate::{Bounds, Tuning, group};
 
 /// The replica that is corrupt, and the proof of that.
 pub(crate) type Halt = (PartitionId, Divergence);
@@ -40,6 +40,11 @@ pub struct Chore {
 pub type RunSideBySide = fn(Vec<Chore>) -> Vec<Chore>;
 
 impl Chore {
+    /// Its partition's number. Chores that have the same one use the same memory.
+    pub fn place(&self) -> usize {
+        self.replica.id.index()
+    }
+
     pub fn run(mut self) -> Self {
         let Self { replica, replicator, outbox, work, result } = &mut self;
         *result = replica.execute_share(work, replicator, outbox);
@@ -62,20 +67,13 @@ pub(crate) fn execute(
     let (bounds, mut work) = (&tuning.bounds, Work::default());
     loop {
         let (weight, answers) = (work.weight, work.answers);
-        let is_shared_out =
-            replicas.values().filter(|it| it.has_much_to_do(replicator)).count() > 1;
-        let mut busy = Vec::new();
-        for replica in replicas.values_mut() {
-            if is_shared_out && replica.has_much_to_do(replicator) {
-                busy.push(replica.id);
-            } else if replica
-                .execute(&mut work, replicator, outbox)
-                .map_err(|it| (replica.id, it))?
-            {
+        let busy = worth_sharing_out(replicas, replicator, bounds);
+        for replica in replicas.values_mut().filter(|replica| !busy.contains(&replica.id)) {
+            if replica.execute(&mut work, replicator, outbox).map_err(|it| (replica.id, it))? {
                 replica.serve_waiting_requests(outbox);
             }
         }
-        if is_shared_out {
+        if !busy.is_empty() {
             execute_side_by_side(&busy, replicas, &mut work, replicator, run_side_by_side, outbox)?;
         }
         let mut executors: Vec<_> = replicas.values_mut().map(Replica::executor_mut).collect();
@@ -91,6 +89,21 @@ pub(crate) fn execute(
             return Ok(true);
         }
     }
+}
+
+/// The replicas that can go on, if they are several and have enough to do between them.
+fn worth_sharing_out(
+    replicas: &Replicas,
+    replicator: &ReplicatorProxy,
+    bounds: &Bounds,
+) -> Vec<PartitionId> {
+    let ready = replicas.values().filter_map(|it| Some((it.id, it.weight_at_hand(replicator)?)));
+    let weights = ready.clone().map(|(_, weight)| weight);
+    let beside_the_longest = weights.clone().sum::<usize>() - weights.max().unwrap_or(0);
+    if beside_the_longest < bounds.threaded_weight {
+        return Vec::new();
+    }
+    ready.map(|(id, _)| id).collect()
 }
 
 fn execute_side_by_side(
@@ -130,11 +143,11 @@ fn execute_side_by_side(
 }
 
 impl Replica {
-    /// Whether what it can do next is worth waking a thread for.
-    fn has_much_to_do(&self, replicator: &ReplicatorProxy) -> bool {
-        let weight = self.executor.weight_of_running_epoch();
-        (self.has_enough_to_replay() || weight >= self.bounds.threaded_weight)
-            && !self.is_archive_behind(replicator)
+    /// How much it can execute now, if anything.
+    fn weight_at_hand(&self, replicator: &ReplicatorProxy) -> Option<usize> {
+        let replay = self.has_enough_to_replay().then_some(self.bounds.threaded_weight);
+        let weight = replay.max(self.executor.weight_of_next_pass());
+        weight.filter(|_| !self.is_archive_behind(replicator))
     }
 
     /// Executes one epoch, or up to a whole poll's work from receipts. It begins no further epoch that
