@@ -33,18 +33,33 @@ pub(crate) enum Asked {
     Transfer(Transfer),
     /// A payment's first step.
     Begin(Box<PaymentStep>),
-    /// A post or a void.
-    EndHold(TransferId, FollowUp),
+    FollowUp(TransferId, FollowUp),
+}
+
+impl From<Transfer> for Asked {
+    fn from(transfer: Transfer) -> Self {
+        Self::Transfer(transfer)
+    }
+}
+
+impl From<PaymentStep> for Asked {
+    fn from(step: PaymentStep) -> Self {
+        step.as_transfer().map_or_else(|| Self::Begin(step.into()), Self::Transfer)
+    }
 }
 
 impl Asked {
-    /// The key under which it would be decided.
+    /// The key under which it would be decided. That of a return is not known in advance, so none is offered.
     pub fn key(&self) -> StepKey {
         match self {
             Self::Transfer(transfer) => StepKey::first(transfer.id),
             Self::Begin(step) => StepKey::first(step.payment.id),
-            &Self::EndHold(id, _) => StepKey { id, number: StepKey::ENDING },
+            &Self::FollowUp(id, _) => StepKey { id, number: StepKey::ENDING },
         }
+    }
+
+    pub fn debit(&self) -> Option<AccountId> {
+        self.first_leg().map(|it| it.debit)
     }
 
     /// The first leg, unless only an earlier step can tell.
@@ -52,7 +67,7 @@ impl Asked {
         match self {
             Self::Transfer(transfer) => Some(*transfer),
             Self::Begin(step) => Some(step.payment.first_leg()),
-            Self::EndHold(..) => None,
+            Self::FollowUp(..) => None,
         }
     }
 }
@@ -87,7 +102,7 @@ impl<'a, Ledgers: Fn(PartitionId) -> Option<&'a Partition>> Checks<'a, Ledgers> 
                 let log = self.owned_by(caller, step.payment.debit, offer.debit?)?;
                 (log, self.step(StepRequest { step: **step, origin, absent_below, basis: None })?)
             }
-            Asked::EndHold(id, follow_up) => {
+            Asked::FollowUp(id, follow_up) => {
                 let mut goal = Preparation::new(id, follow_up);
                 let hold = home.recent_step(goal.wanted())?.decision;
                 if goal.found(hold, None).is_some() || goal.wanted() != offer.asked.key() {

@@ -636,7 +636,7 @@ fn give_back(return_id: u8, units: u64) -> FollowUp {
     FollowUp::Return(ReturnId([return_id; 16]), amount(units), Default::default())
 }
 
-fn first_step(
+pub(super) fn first_step(
     world: &mut World,
     payer: u64,
     legs: &[(u64, u64)],
@@ -687,7 +687,7 @@ fn change(world: &mut World, change: Change, refusal: Option<Refusal>) {
 }
 
 /// The call must get a final answer, without a `retry`.
-fn reply(world: &mut World, call: CallId) -> Reply {
+pub(super) fn reply(world: &mut World, call: CallId) -> Reply {
     world.expect("the call is answered", |world| world.clients.reply(call).is_some());
     let reply = world.clients.reply(call).expect("it is answered").clone();
     check!(!matches!(reply, Reply::Retry(_)), "call {} gets {reply:?}", call.0);

@@ -127,7 +127,7 @@ impl ExecutionStage {
         if offers.len() > 1 {
             self.prefetch(offers.iter().flat_map(|(offer, _)| {
                 let Offer { caller, ref asked, home, debit, .. } = *offer.unchecked();
-                let (key, account) = (asked.key(), asked.first_leg().map(|it| it.debit));
+                let (key, account) = (asked.key(), asked.debit());
                 let other = match debit.zip(account) {
                     Some((debit, account)) => (debit, Query::Owner(account)),
                     None => (home, Query::Step(StepKey::first(key.id), caller)),

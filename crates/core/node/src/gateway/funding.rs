@@ -18,7 +18,7 @@ use serde::Serialize;
 use service::{Caller, Reply};
 
 use super::admin::{AdminTask, Write};
-use super::transfer::TransferTask;
+use super::payment::PaymentTask;
 use crate::gateway::Outbox;
 use crate::message::{Query, Response};
 
@@ -26,7 +26,7 @@ use crate::message::{Query, Response};
 pub(super) struct FundingTask {
     /// Each of the first two steps is `None` once it is done.
     question: Option<Query>,
-    reservation: Option<TransferTask>,
+    reservation: Option<PaymentTask>,
     funding: AdminTask,
     op: Box<AdminOp>,
     placement: Placement,
@@ -37,7 +37,7 @@ impl FundingTask {
         let reservation = [Transfer::reservation(op.id)];
         Self {
             question: Some(Query::AdminOp(StepKey::of_admin_op(op.id))),
-            reservation: Some(TransferTask::new(&reservation, Caller::Operator, placement)),
+            reservation: Some(PaymentTask::new(reservation, Caller::Operator, placement)),
             funding: AdminTask::write(Write::Op(op.clone())),
             op,
             placement: *placement,
@@ -56,7 +56,7 @@ impl FundingTask {
     pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
         test(AuditLog::ADMIN_PARTITION)
             || self.question.is_some() && test(self.placement.of_account(self.money().0))
-            || self.reservation.as_ref().is_some_and(|it| it.involves(test))
+            || self.reservation.as_ref().is_some_and(|it| it.involves(&self.placement, test))
     }
 
     pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {

@@ -80,7 +80,7 @@ impl OperatorTask {
                 self.mandate.change(|it| it.round = next);
                 self.seeks_approval = true.into();
                 self.unanswered = match &self.task {
-                    Task::Transfer(chain) => chain.unanswered_places(),
+                    Task::Payment(chain) => chain.unanswered_places(),
                     _ => vec![0],
                 }
                 .into();
@@ -119,8 +119,7 @@ impl OperatorTask {
             self.revoked.change(|it| it.extend(voters));
             return (self.revoked.len() > known).then_some(());
         }
-        if let (Task::Transfer(chain), Some(&uncovered)) =
-            (&mut self.task, self.unanswered.get(len))
+        if let (Task::Payment(chain), Some(&uncovered)) = (&mut self.task, self.unanswered.get(len))
         {
             chain.change(|it| it.cut_at(uncovered));
         }

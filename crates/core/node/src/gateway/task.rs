@@ -12,16 +12,14 @@ use service::{
 
 use super::admin::{AdminTask, Write};
 use super::funding::FundingTask;
-use super::offered::OfferedTask;
 use super::operator::OperatorTask;
 use super::own_account::OwnAccountTask;
+use super::payment::PaymentTask;
 use super::proposal::ProposalTask;
 use super::queries::{Accounts, Declines, Feed, HistoryQuery, Lookup, Statement};
-use super::step::StepTask;
-use super::transfer::TransferTask;
 use crate::gateway::Outbox;
 use crate::message::{Query, Response};
-use crate::offer::{Asked, Offer};
+use crate::offer::Asked;
 use crate::{Config, Sealed};
 
 /// This many account openings take about as much memory and work as one transfer.
@@ -43,9 +41,9 @@ pub(super) struct Cost {
     pub is_cheap_to_repeat: bool,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every task is a payment")]
 pub(super) enum Task {
-    Offered(Sealed<OfferedTask>),
-    Transfer(Box<Sealed<TransferTask>>),
+    Payment(Sealed<PaymentTask>),
     Balance {
         account: Sealed<AccountId>,
         partition: PartitionId,
@@ -62,7 +60,6 @@ pub(super) enum Task {
     Admin(Sealed<AdminTask>),
     Proposal(Box<ProposalTask>),
     Funding(Box<Sealed<FundingTask>>),
-    Step(Box<Sealed<StepTask>>),
     /// Any partition can log the question. Each member has its own, which spreads the load.
     Position(Sealed<MemberId>, PartitionId),
     OwnAccount(Sealed<OwnAccountTask>),
@@ -93,37 +90,15 @@ impl Task {
             let task = Self::of(call.clone(), caller, config)?;
             return Ok(Self::Operator(OperatorTask::new(task, call, by, credential).into()));
         }
-        match OfferedTask::new(call, caller, &config.placement) {
-            Ok(task) => Ok(Self::Offered(task.into())),
-            Err(call) => Self::of(call, caller, config),
-        }
+        Self::of(call, caller, config)
     }
 
-    fn of_chain(task: TransferTask) -> Self {
-        Self::Transfer(Box::new(task.into()))
-    }
-
-    /// Replaces an offer with the ordinary task. `news` is the response that makes that necessary, if one does.
-    fn leave_offer(&mut self, news: Option<&Response>, placement: &Placement) {
-        let Self::Offered(offered) = self else { return };
-        let Offer { caller, ref asked, .. } = offered.offer;
-        let may_be_logged = !matches!(news, Some(Response::OfferDeclined));
-        let mut task = match *asked {
-            Asked::Transfer(transfer) => TransferTask::new(&[transfer], caller, placement),
-            Asked::Begin(ref step) => TransferTask::of_steps(&[**step], caller, placement),
-            Asked::EndHold(id, follow_up) => {
-                let mut task = StepTask::new(id, follow_up, caller, *placement);
-                if may_be_logged {
-                    task.note_offered();
-                }
-                *self = Self::Step(Box::new(task.into()));
-                return;
-            }
-        };
-        if may_be_logged {
-            task.note_offered(news.is_some_and(Response::is_of_execution));
-        }
-        *self = Self::of_chain(task);
+    fn payment(
+        asked: impl IntoIterator<Item: Into<Asked>>,
+        caller: Caller,
+        placement: &Placement,
+    ) -> Self {
+        Self::Payment(PaymentTask::new(asked, caller, placement).into())
     }
 
     fn of_proposal(call: ProposalCall, credential: Credential, config: &Config) -> Self {
@@ -134,10 +109,10 @@ impl Task {
         let placement = &config.placement;
         match call {
             Call::Transfer(_) | Call::Chain(_) => {
-                Ok(Self::of_chain(TransferTask::new(call.transfers(), caller, placement)))
+                Ok(Self::payment(call.transfers().iter().copied(), caller, placement))
             }
             Call::PaymentChain(chain) => {
-                Ok(Self::of_chain(TransferTask::of_steps(chain.transfers(), caller, placement)))
+                Ok(Self::payment(chain.transfers().iter().copied(), caller, placement))
             }
             Call::Batch(_) | Call::PaymentBatch(_) => {
                 unreachable!("the API splits a batch into transfers and chains")
@@ -188,11 +163,9 @@ impl Task {
                 Ok(Self::Admin(AdminTask::cutoffs(after, limit, caller).into()))
             }
             Call::Payment(call) => Ok(match *call {
-                PaymentCall::Begin(step) => {
-                    Self::of_chain(TransferTask::of_steps(&[step], caller, placement))
-                }
+                PaymentCall::Begin(step) => Self::payment([step], caller, placement),
                 PaymentCall::FollowUp(id, it) => {
-                    Self::Step(Box::new(StepTask::new(id, it, caller, *placement).into()))
+                    Self::payment([Asked::FollowUp(id, it)], caller, placement)
                 }
             }),
             Call::ConfirmBlocks(confirmation) => match caller {
@@ -238,8 +211,10 @@ impl Task {
         let small = |work| Cost { size: 1, work, is_cheap_to_repeat: true };
         let bulky = |size| Cost { size, work: size, is_cheap_to_repeat: size == 1 };
         match self {
-            Self::Offered(task) => small(task.unchecked().legs()),
-            Self::Transfer(task) => Cost { size: task.len(), ..small(task.legs()) },
+            Self::Payment(task) => {
+                let task = task.unchecked();
+                Cost { size: task.len(), ..small(task.legs()) }
+            }
             Self::Open { results, .. } => {
                 bulky(1 + results.unchecked().len() / OPENINGS_PER_WEIGHT)
             }
@@ -251,7 +226,6 @@ impl Task {
             | Self::LiveFeed(_)
             | Self::Admin(_)
             | Self::Funding(_)
-            | Self::Step(_)
             | Self::OwnAccount(_)
             | Self::ConfirmBlocks(_) => small(1),
         }
@@ -260,7 +234,7 @@ impl Task {
     /// Whether a lookup shows what has become of its commands. Otherwise it must log them again to
     /// recover from a lost response.
     pub fn can_look_up_its_outcome(&self) -> bool {
-        matches!(self, Self::Offered(_) | Self::Transfer(_) | Self::Step(_))
+        matches!(self, Self::Payment(_))
             || matches!(self, Self::Operator(it) if it.task.can_look_up_its_outcome())
     }
 
@@ -271,11 +245,7 @@ impl Task {
     /// Whether `test` holds for any partition that the task still needs.
     pub fn involves(&self, placement: &Placement, test: impl Fn(PartitionId) -> bool) -> bool {
         match self {
-            Self::Offered(task) => match task.unchecked().partitions() {
-                Some(partitions) => partitions.into_iter().any(test),
-                None => placement.all().any(test),
-            },
-            Self::Transfer(task) => task.unchecked().involves(test),
+            Self::Payment(task) => task.unchecked().involves(placement, test),
             Self::Balance { partition, .. } => test(*partition),
             Self::Query(query) => query.involves(&test),
             Self::LiveFeed(feed) => feed.involves(&test),
@@ -283,7 +253,6 @@ impl Task {
             Self::Admin(_) | Self::ConfirmBlocks(_) => test(AuditLog::ADMIN_PARTITION),
             Self::Proposal(task) => task.involves(test),
             Self::Funding(task) => task.unchecked().involves(test),
-            Self::Step(task) => task.unchecked().involves(test),
             Self::Position(_, partition) => test(*partition),
             Self::OwnAccount(task) => test(task.partition),
             Self::Operator(task) => task.involves(placement, &test),
@@ -293,12 +262,7 @@ impl Task {
     /// Sends the task's requests. It is safe to repeat at any step.
     pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
         match self {
-            Self::Offered(task) if task.unchecked().is_sent => {
-                self.leave_offer(None, &outbox.placement);
-                self.start(origin, outbox)
-            }
-            Self::Offered(task) => task.change(|it| it.send(origin, outbox)),
-            Self::Transfer(task) => task.change(|it| it.start(origin, outbox)),
+            Self::Payment(task) => task.change(|it| it.start(origin, outbox)),
             &mut Self::Balance { account, partition } => {
                 outbox.read(partition, origin, Query::Account(*account))
             }
@@ -312,7 +276,6 @@ impl Task {
             Self::Admin(task) => task.change(|it| it.start(origin, outbox)),
             Self::Proposal(task) => task.start(origin, outbox),
             Self::Funding(task) => task.change(|it| it.start(origin, outbox)),
-            Self::Step(task) => task.change(|it| it.start(origin, outbox)),
             &mut Self::Position(member, partition) => {
                 outbox.log(partition, Command::Position(origin, *member))
             }
@@ -326,7 +289,7 @@ impl Task {
     /// Returns the reply for a call that cannot finish.
     pub fn give_up(&mut self, reason: RetryReason) -> Reply {
         match self {
-            Self::Transfer(task) => task.change(|it| it.give_up(reason)),
+            Self::Payment(task) => task.change(|it| it.give_up(reason)),
             Self::Operator(it) => it.task.give_up(reason),
             _ => Reply::Retry(reason),
         }
@@ -340,18 +303,8 @@ impl Task {
         caller: Caller,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
-        if let Self::Offered(task) = self {
-            if let reply @ Some(_) = task.reply(&response) {
-                return reply;
-            }
-            self.leave_offer(Some(&response), &outbox.placement);
-            if !matches!(response, Response::Undecided(..) | Response::Paused(..)) {
-                self.start(origin, outbox);
-                return None;
-            }
-        }
         match (self, response) {
-            (Self::Transfer(task), response) => {
+            (Self::Payment(task), response) => {
                 task.change(|it| it.on_response(response, origin, outbox))
             }
             (Self::Balance { .. }, Response::Account(_, account)) => Some(match account {
@@ -373,9 +326,6 @@ impl Task {
             }
             (Self::Proposal(task), response) => task.on_response(response, origin, outbox),
             (Self::Funding(task), response) => {
-                task.change(|it| it.on_response(response, origin, outbox))
-            }
-            (Self::Step(task), response) => {
                 task.change(|it| it.on_response(response, origin, outbox))
             }
             (Self::Position(..), Response::Position(position, time)) => {

@@ -1,4 +1,4 @@
-//! Single transfers, balances and lookups are nearly all requests. They skip the router and the gRPC
+//! Single transfers, holds, posts, voids, balances and lookups are nearly all requests. They skip the router and the gRPC
 //! service, and need no future, timer or map of headers.
 //!
 //! Invariant: a shortcut is taken only by a request that its handler would turn into the same call, and
@@ -40,9 +40,19 @@ impl Shortcut {
                 Some((Self::Grpc, grpc_call(path, body)?))
             }
             _ if is_grpc => None,
-            b"POST" if path == "/v1/transfers" && head.get("origin").is_none() => {
+            b"POST" if head.get("origin").is_some() => None,
+            b"POST" if path == "/v1/transfers" => {
                 let parsed = http::parse_transfer(body);
                 Some((Self::Transfer(parsed.id), PaymentCall::Begin(parsed.transfer.ok()?).into()))
+            }
+            b"POST" if let Some(rest) = path.strip_prefix("/v1/transfers/") => {
+                let (id, follow_up) = match rest.split_once('/')? {
+                    (id, "post") => (id, http::read_post(body)),
+                    (id, "void") => (id, http::read_void(body)),
+                    _ => return None,
+                };
+                let call = PaymentCall::FollowUp(text::id(id).ok()?, follow_up.ok()?);
+                Some((Self::Transfer(Some(id.to_owned())), call.into()))
             }
             b"GET" if let Some(account) = path.strip_prefix("/v1/accounts/") => {
                 Some((Self::Account, Call::Balance(text::account(account).ok()?)))
@@ -103,6 +113,9 @@ fn grpc_call(path: &str, body: &[u8]) -> Option<Call> {
     let message = body.get(PREFIX_LEN..).filter(|it| announced_len(body) == Ok(Some(it.len())))?;
     let kind = match path.strip_prefix(grpc::SERVICE_PATH)? {
         "SubmitTransfer" => call::Kind::Transfer(Message::decode(message).ok()?),
+        "SubmitPayment" => call::Kind::Payment(Message::decode(message).ok()?),
+        "PostHold" => call::Kind::Post(Message::decode(message).ok()?),
+        "VoidHold" => call::Kind::VoidHold(Message::decode(message).ok()?),
         "GetAccount" => call::Kind::Account(Message::decode(message).ok()?),
         "LookUpTransfer" => call::Kind::Lookup(Message::decode(message).ok()?),
         _ => return None,

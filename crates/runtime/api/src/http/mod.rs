@@ -45,6 +45,7 @@ use tokio::time::Instant;
 use wire::{Class, Problem, machine_change, text};
 
 pub(crate) use self::pages::decision_json;
+pub(crate) use self::payments::{read_post, read_void};
 use self::request::{Batch, ParsedTransfer};
 pub(crate) use self::request::{CutShort, transfer as parse_transfer};
 pub(crate) use self::response::ErrorResponse;

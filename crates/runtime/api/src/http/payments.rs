@@ -22,11 +22,12 @@ pub(super) struct PostRequest<'a> {
 }
 
 pub(super) async fn post(session: Caller, id: Segment, request: Request) -> TransferResult {
-    let read = |json: &[u8]| {
-        let PostRequest { amount } = object_or_empty(json)?;
-        optional("amount", amount, text::amount).map(FollowUp::Post)
-    };
-    follow_up(session, id, request, read).await
+    follow_up(session, id, request, read_post).await
+}
+
+pub(crate) fn read_post(json: &[u8]) -> Result<FollowUp, Problem> {
+    let PostRequest { amount } = object_or_empty(json)?;
+    optional("amount", amount, text::amount).map(FollowUp::Post)
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -38,11 +39,12 @@ pub(super) struct VoidRequest<'a> {
 }
 
 pub(super) async fn void(session: Caller, id: Segment, request: Request) -> TransferResult {
-    let read = |json: &[u8]| {
-        let VoidRequest { code } = object_or_empty(json)?;
-        Ok(FollowUp::Void(optional("code", code, text::code)?.unwrap_or_default()))
-    };
-    follow_up(session, id, request, read).await
+    follow_up(session, id, request, read_void).await
+}
+
+pub(crate) fn read_void(json: &[u8]) -> Result<FollowUp, Problem> {
+    let VoidRequest { code } = object_or_empty(json)?;
+    Ok(FollowUp::Void(optional("code", code, text::code)?.unwrap_or_default()))
 }
 
 #[derive(Deserialize, JsonSchema)]

@@ -25,6 +25,12 @@ async fn a_shortcut_answers_as_the_router_does() {
             bank.post("/v1/transfers?", &order).await
         );
     }
+    for (step, body) in
+        [("post", json!({"amount": "3"})), ("post", json!({"x": 1})), ("void", json!({}))]
+    {
+        let path = format!("/v1/transfers/{}/{step}", uuid::Uuid::from_u128(1));
+        assert_eq!(bank.post(&path, &body).await, bank.post(&format!("{path}?"), &body).await);
+    }
     let lookups = [1, 2].map(|id| format!("/v1/transfers/{}", uuid::Uuid::from_u128(id)));
     for path in [1, 2, 404].map(|it| format!("/v1/accounts/{it}")).into_iter().chain(lookups) {
         assert_eq!(bank.get(&path).await, bank.get(&format!("{path}?")).await);
