@@ -177,7 +177,7 @@ impl Process {
             self.from_gateway.push(batch, wakes, it);
         }
         it.has_answered = !stage.is_held_up();
-        thread.next_turn = Time::MAX;
+        thread.next_turn = it.next_turn(if stage.is_unfinished() { reading } else { Time::MAX });
     }
 
     fn replicate(&mut self, it: &mut Iteration) {

@@ -100,7 +100,7 @@ impl GatewayStage {
     }
 
     /// Runs one iteration. Appends the replies of that and of the steps before it, and returns the batch for
-    /// execution, if there is one. No poll is due without an input or a batch.
+    /// execution, if there is one. The next is due with an input or a batch, or if it [is unfinished](Self::is_unfinished).
     pub fn poll(
         &mut self,
         now: Time,
@@ -121,6 +121,11 @@ impl GatewayStage {
         self.outbox.now > self.viewed_at + self.config.tuning.stage_lead
     }
 
+    /// Whether the last poll has left responses for the next, so that its thread can do other work in between.
+    pub fn is_unfinished(&self) -> bool {
+        !self.responses.is_empty() && !self.is_held_up()
+    }
+
     /// The calls that should be refused before they reach this stage, as of the last poll.
     pub fn full_queues(&mut self) -> FullQueues {
         self.gateway.full_queues(&self.config, self.outbox.now)
@@ -128,7 +133,8 @@ impl GatewayStage {
 
     fn iterate(&mut self, rule_out: RuleOut) {
         self.follow_evidence();
-        for (origin, response, check) in self.responses.drain(..) {
+        let len = self.responses.len().min(self.config.tuning.bounds.local_messages);
+        for (origin, response, check) in self.responses.drain(..len) {
             if check == response.check_value(origin) {
                 self.gateway.on_response(origin, response, &mut self.outbox);
             } else {

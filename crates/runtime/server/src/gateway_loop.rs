@@ -101,6 +101,9 @@ impl GatewayLoop {
         }
         self.carry_out();
         self.publish_full_queues();
+        if self.stage.is_unfinished() {
+            self.inboxes.gateway.wake();
+        }
     }
 
     fn take_calls(
