@@ -131,6 +131,7 @@ These ten decisions explain the system, and are best read in this order.
 - [258 Shed the lookups that a disk has no time for](decisions/258-shed-lookups-that-the-disk-has-no-time-for.md)
 - [259 Time-ordered IDs leave the index for a table in each object](decisions/259-time-ordered-ids-leave-the-index.md)
 - [260 A start looks only at recent segments](decisions/260-a-start-looks-only-at-recent-segments.md)
+- [1300 The archive is packed in blocks of 16 KiB, by a codec without tables](decisions/1300-packed-archive.md)
 - [291 The archive keeps up on a slow disk](decisions/291-the-archive-keeps-up-on-a-slow-disk.md)
 - [307 A deletion needs only the newest checkpoint](decisions/307-a-deletion-needs-only-the-newest-checkpoint.md)
 - [308 A folder's objects are written in steps](decisions/308-a-folders-objects-are-written-in-steps.md)

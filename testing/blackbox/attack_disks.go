@@ -3,6 +3,7 @@ package main
 // Attacks that damage or destroy disks and backups.
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -127,25 +128,32 @@ func (a *Attacker) damageDisks() {
 func (a *Attacker) flipABit() {
 	result := a.command("verify")
 	a.ok(result.Status == 0, "before any damage", result)
-	segment, nodes := fmt.Sprintf("archive/%d/000000000000.segment", a.random.IntN(6)), readDirectory(a.file()).nodes()
+	segment, nodes := fmt.Sprintf("archive/%d/000000000000", a.random.IntN(6)), readDirectory(a.file()).nodes()
 	path := func(node string) string { return filepath.Join(beside(a.file(), a.node(node).Data), segment) }
-	whole := must(os.ReadFile(path("a1")))
-	at := a.random.IntN(len(whole))
-	write := func(value byte) {
+	// The first block may be in either of the segment's files, or in both.
+	choice, bit := a.random.IntN(1<<30), byte(1)<<a.random.IntN(8)
+	at := choice % min(archiveBlockLen, len(must(os.ReadFile(path("a1")+".segment"))))
+	flip := func() {
 		a.do("pause", "all")
 		for _, node := range nodes {
-			overwrite(path(node), []byte{value}, at)
+			overwrite(path(node)+".segment", []byte{must(os.ReadFile(path(node) + ".segment"))[at] ^ bit}, at)
+			if packed, err := os.ReadFile(path(node) + ".packed"); err == nil && len(packed) > 0 {
+				at := int(binary.LittleEndian.Uint32(packed)) + choice%int(binary.LittleEndian.Uint32(packed[4:]))
+				overwrite(path(node)+".packed", []byte{packed[at] ^ bit}, at)
+			}
 		}
 		a.do("resume", "all")
 		a.leader()
 	}
-	write(whole[at] ^ 1<<a.random.IntN(8))
+	flip()
 	result = a.command("verify")
 	for _, node := range nodes {
 		a.ok(result.Status == 1 && strings.Contains(result.Output, node) && strings.Contains(result.Output, segment), node, at, result)
 	}
-	write(whole[at])
+	flip()
 }
+
+const archiveBlockLen = 16 << 10
 
 // forkAHistory settles one amount under an ID, rolls every disk back, and settles another amount under the same ID. It
 // then gives one replica the archives from the first time. Their checksums are valid, and `meridian verify` must still
@@ -170,7 +178,9 @@ func (a *Attacker) forkAHistory() {
 		check(os.Rename(data(node.Name)+".before", data(node.Name)))
 	}
 	pay(2)
-	for _, path := range filesIn(data("b2")+".forked", func(path string) bool { return strings.HasSuffix(path, ".segment") }) {
+	for _, path := range filesIn(data("b2")+".forked", func(path string) bool {
+		return strings.HasSuffix(path, ".segment") || strings.HasSuffix(path, ".packed")
+	}) {
 		overwrite(strings.Replace(path, ".forked", "", 1), must(os.ReadFile(path)), 0)
 	}
 	var report struct {

@@ -40,7 +40,7 @@ def test_a_restart_after_a_failed_fsync_leaves_no_hole_in_the_log(lab):
 
 def test_a_restart_after_a_failed_fsync_leaves_no_hole_in_the_archive(lab):
     lab.up(partitions=1)
-    fail_an_fsync(lab, Books(lab), "/archive/*.segment")
+    fail_an_fsync(lab, Books(lab), "/archive/*.packed")
     lab.lab("start", "a3")
     lab.wait_until_whole()
     lab.lab("kill", "a3")

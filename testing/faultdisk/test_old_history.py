@@ -15,7 +15,7 @@ POINTS = [
     ("read", "/object-stores/b/v1/*"),
     ("fsync", "/archive/0/watermark.draft"),
     ("rename", "/archive/0/watermark"),
-    ("unlink", "/archive/0/*.segment"),
+    ("unlink", "/archive/0/*.packed"),
 ]
 # After a kill, the next process finds files that are not durable yet, and the power is cut only at the end.
 FAULTS = ["power loss", "kill"] if "FAULTDISK_CUTS" in os.environ else ["power loss"]
@@ -24,7 +24,7 @@ FAULTS = ["power loss", "kill"] if "FAULTDISK_CUTS" in os.environ else ["power l
 @pytest.mark.parametrize("fault", FAULTS)
 def test_power_losses_at_each_step_of_offloading_and_a_recovery_cost_no_record(lab: Lab, fault: str) -> None:
     def has_segment(name: str, number: int) -> bool:
-        return bool((lab.disks[name].data / f"archive/0/{number:012}.segment").exists())
+        return bool((lab.disks[name].data / f"archive/0/{number:012}.packed").exists())
 
     lab.up(1, "--keep-local", "1MB")
     rng, books = random.Random(1), Books(lab)

@@ -217,7 +217,7 @@ class Lab:
             batch = [{"id": str(uuid.UUID(int=first + it)), **[terms, undoing][it % 2]} for it in range(200)]
             self.post("/v1/transfers/batch", {"transfers": batch})
             self.transfers.append(batch[0])
-            return any(self.dir.glob("nodes/a1/data/archive/0/*1.segment"))
+            return any(self.dir.glob("nodes/a1/data/archive/0/*1.packed"))
 
         def pad() -> bool:
             self.pad_the_log()

@@ -134,11 +134,20 @@ fn a_loss_is_announced_although_the_node_that_showed_it_was_emptied() {
     assert!(!says("LOST"));
 }
 
-const FIRST_SEGMENT: &str = "archive/0/000000000000.segment";
+/// The first segment of partition 0, unpacked.
+fn first_segment(data: &Path) -> Vec<u8> {
+    store::read_archive(data, ledger::PartitionId(0), 0..32 << 20).unwrap()
+}
+
+fn replace_first_segment(data: &Path, bytes: &[u8]) {
+    let plain = data.join("archive/0/000000000000.segment");
+    drop(fs::remove_file(plain.with_extension("packed")));
+    fs::write(plain, bytes).unwrap();
+}
 
 /// Replaces the records that begin in this range with those of another history.
 fn forge_archive(data: &Path, range: Range<usize>) {
-    let (bytes, mut at) = (fs::read(data.join(FIRST_SEGMENT)).unwrap(), 0);
+    let (bytes, mut at) = (first_segment(data), 0);
     let mut forged = ledger::ArchiveBatch::at(ledger::ArchiveOffset(0));
     while at < range.end
         && let Ok((mut record, len)) = ledger::Record::decode(&bytes[at..], forged.end())
@@ -157,7 +166,7 @@ fn forge_archive(data: &Path, range: Range<usize>) {
         forged.push(&record);
         at += len;
     }
-    fs::write(data.join(FIRST_SEGMENT), [&forged.bytes, &bytes[at..]].concat()).unwrap();
+    replace_first_segment(data, &[&forged.bytes, &bytes[at..]].concat());
 }
 
 /// Starts a3 on its present disk once it needs a state transfer, and the others have other records from this offset on.
@@ -166,12 +175,12 @@ fn return_after_a_compaction(dir: &TestDir, fork: usize) {
     let data = &dir.cluster().node("a3").unwrap().data.clone();
     let old = &data.with_extension("old");
     assert!(Command::new("cp").arg("-a").args([data, old]).status().unwrap().success());
-    let mut own = fs::read(old.join(FIRST_SEGMENT)).unwrap();
+    let mut own = first_segment(old);
     let end = own.len();
     if fork > 0 {
         // A power loss takes the records that no checkpoint has made durable.
         own.truncate(fork);
-        fs::write(old.join(FIRST_SEGMENT), &own).unwrap();
+        replace_first_segment(old, &own);
     }
     lab(dir, &["up"]);
     // A draft does not count, since its node keeps the log until it is complete.
@@ -198,7 +207,7 @@ fn return_after_a_compaction(dir: &TestDir, fork: usize) {
     let is_named =
         || ask(dir, "status")["waiting_for"].to_string().contains("a3 to be examined: transfers");
     until(is_named);
-    assert!(fs::read(data.join(FIRST_SEGMENT)).unwrap().starts_with(&own));
+    assert!(first_segment(data).starts_with(&own));
     // A second forgery undoes the first, which `verify` would find.
     lab(dir, &["kill all"]);
     forge_the_others();
@@ -226,7 +235,7 @@ fn a_node_is_named_if_only_the_replay_of_its_log_shows_the_lost_transfer() {
     assert!(!was_settled(&dir, 1));
     dir.succeed("backup take --to backups --cluster lab.json");
     lab(&dir, &["restore --from backups"]);
-    let restored = fs::read(dir.cluster().node("a3").unwrap().data.join(FIRST_SEGMENT)).unwrap();
+    let restored = first_segment(&dir.cluster().node("a3").unwrap().data);
     dir.succeed("backup take --to later --cluster lab.json");
     dir.succeed("verify --cluster lab.json --wait 60");
     return_after_a_compaction(&dir, restored.len());

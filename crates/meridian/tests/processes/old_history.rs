@@ -39,7 +39,7 @@ fn old_answers(dir: &TestDir) -> [Value; 3] {
 }
 
 fn first_segment(dir: &TestDir, node: &str) -> PathBuf {
-    dir.cluster().node(node).unwrap().data.join("archive/0/000000000000.segment")
+    dir.cluster().node(node).unwrap().data.join("archive/0/000000000000.packed")
 }
 
 #[test]

@@ -81,11 +81,15 @@ impl Regions {
     /// Changes a byte early in each of the machine's archives.
     fn damage(&self, machine: &str) {
         for file in contents(&self.data(machine).join("archive")).into_keys() {
-            if file.extension().is_some_and(|extension| extension == "segment") {
-                let mut bytes = fs::read(&file).unwrap();
-                bytes.get_mut(9).into_iter().for_each(|byte| *byte ^= 1);
-                fs::write(file, bytes).unwrap();
-            }
+            // A packed file begins with a table of 16 KiB.
+            let place = match file.extension().and_then(|extension| extension.to_str()) {
+                Some("segment") => 9,
+                Some("packed") => (16 << 10) + 9,
+                _ => continue,
+            };
+            let mut bytes = fs::read(&file).unwrap();
+            bytes.get_mut(place).into_iter().for_each(|byte| *byte ^= 1);
+            fs::write(file, bytes).unwrap();
         }
     }
 

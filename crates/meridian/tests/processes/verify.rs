@@ -136,7 +136,7 @@ fn a_flipped_byte_and_a_forged_record_in_an_archive_are_named() {
     overwrite(&segment("b2"), 0, &forged.bytes);
     let found = findings(&dir, VERIFY, 1);
     assert_eq!(found[0], json!(["unproved", ["b2"], 0, null, [opening.account.to_string()]]));
-    assert!(found.contains(&json!(["archives_differ", ["b2"], 0, SEGMENT, []])), "{found:?}");
+    assert!(found.contains(&json!(["archives_differ", ["b2"], 0, "archive/0", []])), "{found:?}");
     assert!(found.iter().all(|it| it[1] == json!(["b2"])), "{found:?}");
 }
 

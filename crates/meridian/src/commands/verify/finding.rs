@@ -1,6 +1,6 @@
 //! A problem that verification found: where it is, what it is, and what the operator should do.
 
-use ledger::{ArchiveOffset, Discrepancy, Evidence, Legs, PartitionId, Suspects};
+use ledger::{Discrepancy, Evidence, Legs, PartitionId, Suspects};
 use serde::Serialize;
 use service::{BadObject, Damage, ObjectsCheck, StoredPart};
 
@@ -120,7 +120,7 @@ impl Finding {
         });
         let archive = ours.archive.first_difference(&theirs.archive).map(|range| {
             let (file, offset) =
-                store::place_in_archive(ours.partition, ArchiveOffset(range.start));
+                (store::archive_within(ours.partition).display().to_string(), range.start);
             let len = range.end - range.start;
             let message = format!(
                 "its checksums are valid, but it differs from {others} within {len} bytes of byte \

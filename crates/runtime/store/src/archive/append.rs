@@ -14,7 +14,8 @@ use std::sync::atomic::Ordering;
 
 use ledger::{ArchiveBatch, ArchiveOffset, Record};
 
-use super::{Archive, RecordStart, Remote, Syncing, sound_records};
+use super::packed_file::PackedBlock;
+use super::{Archive, ReceivedBatch, RecordStart, Remote, Syncing, sound_records};
 
 /// Counts how often an archive has been truncated. Within one generation the archive only grows, so
 /// a comparison made in that generation still holds.
@@ -36,7 +37,7 @@ impl Archive {
         if self.contradicts_confirmed(batch) {
             return Err(self.other_history());
         }
-        self.extend(batch, syncing, &mut generation)?;
+        self.extend(batch, &[], syncing, &mut generation)?;
         self.confirmed.fetch_max(batch.end().0, Ordering::SeqCst);
         Ok(())
     }
@@ -46,14 +47,14 @@ impl Archive {
     /// has since been truncated or the batch contradicts confirmed records.
     pub fn append_copy(
         &self,
-        batch: &ArchiveBatch,
+        ReceivedBatch { records: batch, blocks }: &ReceivedBatch,
         compared: Generation,
     ) -> io::Result<Option<Generation>> {
         let mut generation = self.appending.lock();
         if *generation != compared || self.contradicts_confirmed(batch) {
             return Ok(None);
         }
-        self.extend(batch, Syncing::Often, &mut generation).map(|()| Some(*generation))
+        self.extend(batch, blocks, Syncing::Often, &mut generation).map(|()| Some(*generation))
     }
 
     /// Confirms what was copied from a peer, unless the archive has been truncated since.
@@ -70,6 +71,7 @@ impl Archive {
     fn extend(
         &self,
         batch: &ArchiveBatch,
+        packed: &[PackedBlock],
         syncing: Syncing,
         generation: &mut Generation,
     ) -> io::Result<()> {
@@ -85,7 +87,7 @@ impl Archive {
         }
         let end = self.end();
         if batch.end() > end {
-            self.segments.write(end.0, bytes_from(batch, end), syncing)?;
+            self.segments.append(end.0, bytes_from(batch, end), packed, syncing)?;
             self.index.add(batch);
             self.end.store(batch.end().0, Ordering::SeqCst);
         }

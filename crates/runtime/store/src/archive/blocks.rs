@@ -1,8 +1,11 @@
 //! A cache of the blocks that one round of scans has read from the archives.
+//!
+//! It serves plain files and objects. A packed block is kept by its open segment, as far as it has been unpacked.
 
 use foldhash::HashMap;
 use ledger::{ArchiveOffset, PartitionId, Record};
 
+use super::packed_file::block_of;
 use super::segments::LastRead;
 use super::{Archive, RecordStart, Remote};
 
@@ -40,6 +43,25 @@ impl Blocks {
             return Some(record);
         }
         let end = Some(archive.confirmed()).filter(|&end| at < end)?.0;
+        if let Some(record) = archive.recent.record_at(at) {
+            return Some(record);
+        }
+        let note_damage = |_: &_| archive.note_damage(RecordStart::known(at));
+        let decode =
+            |bytes: &[u8]| Some(Record::decode(bytes, at).inspect_err(note_damage).ok()?.0);
+        let file = self.files.entry(archive.partition).or_default();
+        if !self.held.contains_key(&(archive.partition, at.0 - at.0 % self.block_len))
+            && archive.segments.is_packed(file, at.0)
+        {
+            // A block is kept only if all of it is confirmed, because the rest may yet be replaced.
+            let range = at.0..end.min(at.0 + Record::LEN_MAX as u64);
+            let unkept = &mut LastRead::default();
+            let file = if block_of(range.end).end <= end { file } else { unkept };
+            let local = archive.segments.read_through(file, range.clone());
+            return decode(
+                &local.or_else(|_| archive.read_bytes(range, remote)).unwrap_or_default(),
+            );
+        }
         if self.held.len() as u64 * self.block_len >= HELD_BYTES_MAX {
             self.held.clear();
         }
@@ -53,13 +75,10 @@ impl Blocks {
         // The archive may have grown since the block was cached. A scan that has joined the round since
         // then would take the missing bytes for damage.
         if start + (block.len() as u64) < range.end.min(at.0 + Record::LEN_MAX as u64) {
-            let file = self.files.entry(archive.partition).or_default();
             let local = archive.segments.read_through(file, range.clone());
             *block = local.or_else(|_| archive.read_bytes(range, remote)).unwrap_or_default();
         }
-        let decoded = Record::decode(block.get((at.0 - start) as usize..).unwrap_or_default(), at);
-        let note_damage = |_: &_| archive.note_damage(RecordStart::known(at));
-        decoded.inspect_err(note_damage).ok().map(|(record, _)| record)
+        decode(block.get((at.0 - start) as usize..).unwrap_or_default())
     }
 }
 

@@ -9,9 +9,10 @@
 use std::io;
 use std::ops::Range;
 
-use ledger::{ArchiveBatch, ArchiveOffset, Record};
+use ledger::{ArchiveBatch, ArchiveOffset, CHECKSUM_LEN, Record};
 
-use super::{Archive, Syncing};
+use super::Archive;
+use super::packed_file::block_of;
 use crate::control::{Control, Pacer};
 use crate::error::is_bad_copy;
 
@@ -130,6 +131,7 @@ impl Archive {
 
     pub(super) fn check_format(&self, RecordStart(at): RecordStart) -> io::Result<()> {
         let end = self.end().0.clamp(at.0, at.0 + FRAME_LEN_MAX);
+        [at.0, end].into_iter().try_for_each(|at| self.segments.segment_at(at).check_format(at))?;
         Ok(Record::check_format(&self.segments.read_what_it_can(at.0..end), at)?)
     }
 
@@ -161,19 +163,29 @@ impl Archive {
 
     /// Overwrites the records from this start on with a peer's. Those that were valid get the same bytes again,
     /// so concurrent readers are not affected.
-    pub fn repair(&self, start: RecordStart, batch: &ArchiveBatch) -> io::Result<()> {
+    pub fn repair(
+        &self,
+        start: RecordStart,
+        batch: &ArchiveBatch,
+        control: &Control,
+    ) -> io::Result<()> {
         assert_eq!(start.0, batch.start, "the batch was asked for from that start");
-        let _repairing = self.old_segments.lock();
+        let repairing = self.old_segments.lock();
         if self.is_remote(batch.start) {
             return Ok(());
         }
         let range = batch.start..batch.end().min(self.confirmed());
         let bytes = &batch.bytes[..(range.end.0 - range.start.0) as usize];
-        self.segments.write(range.start.0, bytes, Syncing::Often)?;
+        self.segments.write(range.start.0, bytes, &[])?;
         self.segments.sync(range.start.0..range.end.0)?;
         self.damage.lock().retain(|at| !range.contains(&at.0));
-        // The damage may go on.
+        drop(repairing);
+        // The damage may go on, and that of a packed block has also taken its earlier records.
         self.scrub(RecordStart(range.end));
+        let earlier = block_of(range.start.0).start..range.start.0;
+        if self.segments.read(earlier.clone()).is_ok_and(|it| it.ends_with(&[0; CHECKSUM_LEN])) {
+            self.check(ArchiveOffset(earlier.start)..range.start, control);
+        }
         Ok(())
     }
 }

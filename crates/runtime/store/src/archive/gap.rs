@@ -13,10 +13,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
 use fs_err::File;
-use ledger::{ArchiveBatch, ArchiveOffset, Record, Watermark};
+use ledger::{ArchiveOffset, Record, Watermark};
 use serde::{Deserialize, Serialize};
 
-use super::{Archive, Generation, Syncing};
+use super::{Archive, Generation, ReceivedBatch};
 use crate::{files, frame};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -128,12 +128,15 @@ impl Archive {
     }
 
     /// Writes a peer's records into the gap. No reader sees them before [`Self::close_gap`].
-    pub fn write_in_gap(&self, batch: &ArchiveBatch) -> io::Result<()> {
+    pub fn write_in_gap(
+        &self,
+        ReceivedBatch { records: batch, blocks }: &ReceivedBatch,
+    ) -> io::Result<()> {
         let _filling = self.old_segments.lock();
         let Some(gap) = self.gap().filter(|gap| gap.start < batch.end()) else { return Ok(()) };
         let [from, to] = [gap.start, gap.end].map(|it| it.clamp(batch.start, batch.end()));
         let within = (from.0 - batch.start.0) as usize..(to.0 - batch.start.0) as usize;
-        self.segments.write(from.0, &batch.bytes[within], Syncing::Often)
+        self.segments.write(from.0, &batch.bytes[within], blocks)
     }
 
     /// Takes the records below this offset out of the gap. All of them must have been written.

@@ -58,9 +58,11 @@ mod tests {
             (Segments::at(data_dir.archive(partition)), ArchiveBatch::at(ArchiveOffset(0)));
         create_dir(&data_dir.archive(partition)).unwrap();
         let starts: Vec<_> = (0..1_000).map(|it| batch.push(&Record::Index([it; _]))).collect();
-        segments.write(0, &batch.bytes, crate::archive::Syncing::Often).unwrap();
-        for (path, _) in (1..100).map(|it| segments.place_of(it * SEGMENT_LEN)) {
-            fs_err::File::create(path).unwrap().set_len(SEGMENT_LEN).unwrap();
+        segments.write(0, &batch.bytes, &[]).unwrap();
+        for path in (1..100).map(|it| data_dir.archive(partition).join(format!("{it:012}.segment")))
+        {
+            fs_err::write(&path, [1]).unwrap();
+            fs_err::File::options().write(true).open(path).unwrap().set_len(SEGMENT_LEN).unwrap();
         }
         let runs = Runs::open(data_dir.index(partition), Reaper::start().unwrap()).unwrap();
         runs.add([].into_iter(), end, Timestamp(0)).unwrap();

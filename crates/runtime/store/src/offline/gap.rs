@@ -9,7 +9,7 @@ use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
 
 use super::Claim;
 use crate::Error;
-use crate::archive::{Segments, Syncing, sound_records};
+use crate::archive::{Segments, sound_records};
 use crate::checkpoint::Stack;
 
 /// The most bytes after a gap by which the two histories are compared.
@@ -88,7 +88,7 @@ impl OpenGap<'_> {
             reached = reached.max(batch.end().0);
             let (start, bytes) = part_of(&batch, missing);
             if !bytes.is_empty() {
-                claim.as_owner(|| segments.write(start, bytes, Syncing::Often))?;
+                claim.as_owner(|| segments.write(start, bytes, &[]))?;
             }
             theirs.extend_from_slice(part_of(&batch, &(missing.end..self.wanted().end)).1);
         }

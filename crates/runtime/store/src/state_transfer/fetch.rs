@@ -276,7 +276,7 @@ impl Fetch<'_> {
             let appended = archive.append_copy(&batch, self.generation).map_err(Disk)?;
             (self.generation, self.agreed) =
                 (appended.ok_or_else(|| Peer(overtaken()))?, batch.end());
-            self.progress.advance(batch.bytes.len());
+            self.progress.advance(batch.records.bytes.len());
             self.wait_for_index().map_err(Disk)?;
         }
         Ok(())

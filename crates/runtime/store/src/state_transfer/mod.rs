@@ -12,12 +12,12 @@ mod serve;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
-use ledger::{ArchiveBatch, ArchiveOffset, ImageExtent, PartitionId, Watermark};
+use ledger::{ArchiveOffset, ImageExtent, PartitionId, Watermark};
 use replication::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{Archive, Remote, RunOffer, sound_records};
+use crate::archive::{Archive, ReceivedBatch, Remote, RunOffer};
 use crate::checkpoint::Header;
 use crate::partitions::Storage;
 use crate::{Peers, frame};
@@ -36,7 +36,7 @@ enum Request {
     Offer(PartitionId),
     /// Answered with an `Option<Offer>`. The source then loads that checkpoint, while it answers other requests.
     Prepare(PartitionId),
-    /// Answered with steps of whole records until `to` is reached or passed, or with an empty step
+    /// Answered with packed steps of whole records until `to` is reached or passed, or with an empty step
     /// where the source can go no further.
     Archive { partition: PartitionId, from: ArchiveOffset, to: ArchiveOffset },
     /// Answered with `Archive::fingerprint` of up to a step of bytes.
@@ -137,14 +137,9 @@ pub fn ask_digest(
 }
 
 /// Reads one step of the answer to `Request::Archive`.
-fn receive_records(stream: &mut impl Read, start: ArchiveOffset) -> io::Result<ArchiveBatch> {
-    let bytes = frame::read_bytes(stream)?;
-    let (len, batch) = (bytes.len(), sound_records(start, bytes));
-    if len == 0 || batch.bytes.len() != len {
-        return Err(io::Error::other(format!(
-            "the peer has no valid archive record at byte {}",
-            batch.end().0
-        )));
-    }
-    Ok(batch)
+fn receive_records(stream: &mut impl Read, start: ArchiveOffset) -> io::Result<ReceivedBatch> {
+    let batch = ReceivedBatch::checked(start, &frame::read_bytes(stream)?);
+    batch.filter(|it| it.end() > start).ok_or_else(|| {
+        io::Error::other(format!("the peer has no valid archive records from byte {}", start.0))
+    })
 }

@@ -25,7 +25,7 @@ pub fn repair(storage: &Storage, archive: &Archive) -> io::Result<bool> {
                 answer.inspect_err(|_| storage.sources.note_failure(source, asked_at))
                 && !archive.changes_a_valid_record(&batch)
             {
-                archive.repair(at, &batch)?;
+                archive.repair(at, &batch, &storage.control)?;
                 tracing::info!(
                     partition = partition.0,
                     byte = at.offset().0,
@@ -51,5 +51,5 @@ fn ask(
         &Request::Archive { partition, from, to: ArchiveOffset(from.0 + 1) },
     )?;
     let batch = receive_records(&mut stream, from)?;
-    frame::write_value(&mut stream, &Request::Close).map(|()| batch)
+    frame::write_value(&mut stream, &Request::Close).map(|()| batch.records)
 }

@@ -126,8 +126,9 @@ fn send_records(
 ) -> io::Result<()> {
     while !wanted.is_empty() {
         let from = wanted.start;
-        let read = archive.read_anywhere(from, archive.confirmed(), &storage.remote);
-        let is_stuck = !read.as_ref().is_ok_and(|batch| batch.end() > from);
+        let end = wanted.end.max(ArchiveOffset(from.0.saturating_add(STEP_LEN as u64)));
+        let read = archive.read_packed(from, end.min(archive.confirmed()), &storage.remote);
+        let is_stuck = !read.as_ref().is_ok_and(|batch| batch.end > from);
         if is_stuck && from < archive.confirmed() && !archive.is_remote(from) {
             archive.check(from..ArchiveOffset(from.0 + 1), &storage.control);
         }
@@ -137,7 +138,7 @@ fn send_records(
             break;
         }
         pacer.spend(batch.bytes.len())?;
-        wanted.start = batch.end();
+        wanted.start = batch.end;
     }
     Ok(())
 }

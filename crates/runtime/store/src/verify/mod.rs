@@ -6,6 +6,7 @@
 mod old_records;
 
 use std::io::{self, Read, Seek};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,6 +62,8 @@ pub fn running(
             }
         }
         wait_for_appends(&storage.control, &partition_files.archive, proof.archive_end())?;
+        // The last records may be only in memory.
+        partition_files.archive.sync(proof.archive_end())?;
         let damaged = reader.read_archive(proof, &storage.remote, true)?;
         if let Some(at) = damaged {
             partition_files.archive.check(at..ArchiveOffset(at.0 + 1), &storage.control);
@@ -106,10 +109,19 @@ pub fn check_folder(
     Ok((identity.node, partitions.into_iter().map(check).collect()))
 }
 
-/// The file that holds a byte of an archive, within the data directory, and the offset there.
-pub fn place_in_archive(partition: PartitionId, at: ArchiveOffset) -> (String, u64) {
-    let (file, offset) = Segments::at(DataDir::archive_within(partition)).place_of(at.0);
-    (file.display().to_string(), offset)
+/// The directory of a partition's archive, within the data directory.
+pub fn archive_within(partition: PartitionId) -> PathBuf {
+    DataDir::archive_within(partition)
+}
+
+/// The file that holds a byte of an archive, and the offset there. For a packed byte, that is where its block begins.
+pub fn place_in_archive(dir: &Path, partition: PartitionId, at: ArchiveOffset) -> (PathBuf, u64) {
+    Segments::at(DataDir::unlocked(dir).archive(partition)).place_of(at.0)
+}
+
+/// Some bytes of an archive, unchecked, as far as its files reach. A damaged block gives zeros.
+pub fn read_archive(dir: &Path, partition: PartitionId, range: Range<u64>) -> io::Result<Vec<u8>> {
+    Segments::at(DataDir::unlocked(dir).archive(partition)).read_what_exists(range)
 }
 
 struct Reader<'a, 'b> {
@@ -169,7 +181,7 @@ impl<'a, 'b> Reader<'a, 'b> {
         while let Some(range) = proof.wanted() {
             let in_object = old.as_mut().map(|it| it.read(&range)).transpose()?.flatten();
             // The watermark is read after the segments, because it may rise meanwhile.
-            let mut bytes = Segments::at(dir.clone()).read_what_exists(range.clone());
+            let mut bytes = read_archive(&self.data_dir.dir, partition, range.clone());
             let segments = Segments::open(dir.clone())?;
             if segments.is_remote(range.start) {
                 let read = || remote.read(partition, &segments, range.clone(), Access::InOrder);
@@ -180,7 +192,8 @@ impl<'a, 'b> Reader<'a, 'b> {
                 bytes => bytes?,
             };
             if let Err(DamagedRecord(at)) = proof.read(&bytes) {
-                let (file, offset) = place_in_archive(partition, at);
+                let (path, offset) = place_in_archive(&self.data_dir.dir, partition, at);
+                let file = self.name_of(&path);
                 self.check.damage.push(Damage { part: StoredPart::Archive, file, offset });
                 return Ok(Some(at));
             }
@@ -228,14 +241,16 @@ impl<'a, 'b> Reader<'a, 'b> {
         });
         match read {
             Err(error) if is_bad_copy(&error) => {
-                let path = self.checkpoint_path(place);
-                let file =
-                    path.strip_prefix(&self.data_dir.dir).unwrap_or(&path).display().to_string();
+                let file = self.name_of(&self.checkpoint_path(place));
                 self.check.damage.push(Damage { part: StoredPart::Checkpoint, file, offset });
                 Ok(())
             }
             other => other,
         }
+    }
+
+    fn name_of(&self, path: &Path) -> String {
+        path.strip_prefix(&self.data_dir.dir).unwrap_or(path).display().to_string()
     }
 
     fn checkpoint_path(&self, place: usize) -> PathBuf {

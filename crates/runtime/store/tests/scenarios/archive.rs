@@ -14,9 +14,11 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use service::Caller;
 
 use crate::books::Settled;
-use crate::machine::{Machine, PARTITION, cut, files_in, flip, len_of, open_books, wait_until};
+use crate::machine::{
+    FIRST_PACKED, FIRST_PLAIN, Machine, PARTITION, cut, files_in, flip, len_of, open_books,
+    overwrite, wait_until,
+};
 
-const FIRST_SEGMENT: &str = "archive/0/000000000000.segment";
 /// Enough that some of the index is on disk.
 pub const MANY: usize = 100_000;
 
@@ -72,19 +74,23 @@ fn a_torn_tail_is_cut_off_and_the_replay_makes_the_same_bytes_again() {
         let (unsynced, replayed) = books.settle(50);
         machine.submit(Job::Archive(PARTITION, unsynced.clone().into()));
         machine.expect_archive_end(unsynced.end());
-        let whole = machine.archive_bytes();
         machine.crash();
+        // The unfinished block was only in memory. A sync, or an earlier release, would have written it.
+        let whole =
+            [&machine.archive_bytes()[..unsynced.start.0 as usize], &unsynced.bytes].concat();
+        fs::write(machine.path(FIRST_PLAIN), &whole).unwrap();
         let (torn, torn_at) = replayed[20];
-        tear(&machine.path(FIRST_SEGMENT), torn_at.0 + 7);
+        tear(&machine.path(FIRST_PLAIN), torn_at.0 + 7);
 
         machine.start();
         assert_eq!(
             machine.look_up([torn.transfer.id]),
             [LookupResult::AbsentBelow(unsynced.start)]
         );
-        assert_eq!(len_of(&machine.path(FIRST_SEGMENT)), torn_at.0);
+        assert_eq!(len_of(&machine.path(FIRST_PLAIN)), torn_at.0);
         machine.submit(Job::Archive(PARTITION, unsynced.into()));
         machine.expect_to_recall(&[kept, replayed].concat());
+        machine.checkpoint(&books, 20);
         assert!(machine.archive_bytes() == whole);
     }
 }
@@ -168,10 +174,12 @@ fn an_index_that_leads_to_the_decisions_of_other_ids_is_rebuilt() {
 
 #[test]
 fn a_damaged_decision_is_unreadable_until_a_peer_repairs_it() {
-    let ((machine, _, decisions), (peer, ..)) =
+    let ((mut machine, _, decisions), (peer, ..)) =
         (Machine::with_history(5_000), Machine::with_history(5_000));
+    // Until then it has the records in memory.
+    machine.restart();
     let (damaged, at) = decisions[4_000];
-    flip(&machine.path(FIRST_SEGMENT), at.0 + 20);
+    machine.flip_in_archive(at.0 + 20);
     assert_eq!(machine.look_up([damaged.transfer.id]), [LookupResult::Unreadable]);
 
     machine.connect_to(&peer);
@@ -207,8 +215,9 @@ fn a_lookup_or_a_scan_that_has_waited_too_long_is_reported_and_not_made() {
 
 #[test]
 fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
-    let ((machine, books, _), (peer, ..)) =
+    let ((mut machine, books, _), (peer, ..)) =
         (Machine::with_history(400), Machine::with_history(400));
+    machine.restart();
     let postings_read = || {
         let request = FeedRequest {
             member: 1.try_into().unwrap(),
@@ -237,7 +246,7 @@ fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
         postings += usize::from(matches!(record, Record::Posted(_)));
         end += len;
     }
-    flip(&machine.path(FIRST_SEGMENT), end as u64 - 10);
+    machine.flip_in_archive(end as u64 - 10);
     assert_eq!(postings_read(), None);
 
     machine.connect_to(&peer);
@@ -249,11 +258,8 @@ fn the_scrub_repairs_damage_that_nobody_has_read() {
     let ((mut machine, ..), (peer, ..)) =
         (Machine::with_history(10_000), Machine::with_history(10_000));
     machine.crash();
-    let segment = machine.path(FIRST_SEGMENT);
-    let mut bytes = fs::read(&segment).unwrap();
-    bytes[300_000..900_000].fill(0);
-    fs::write(&segment, bytes).unwrap();
-    flip(&segment, len_of(&segment) - 1);
+    overwrite(&machine.path(FIRST_PACKED), 100_000, &[0; 200_000]);
+    machine.flip_in_archive(peer.archive_bytes().len() as u64 - 1);
 
     machine.connect_to(&peer);
     assert_eq!(machine.start().checkpoints.len(), 1);
@@ -266,7 +272,8 @@ fn an_index_is_not_rebuilt_past_damage_that_may_hide_an_id() {
         (Machine::with_history(500), Machine::with_history(500));
     machine.crash();
     let (hidden, at) = decisions[100];
-    flip(&machine.path(FIRST_SEGMENT), at.0 + 5);
+    machine.unpack_archive();
+    machine.flip_in_archive(at.0 + 5);
     fs::remove_dir_all(machine.path("index")).unwrap();
 
     machine.start();
@@ -302,7 +309,7 @@ fn no_repair_is_taken_from_an_archive_that_nothing_has_confirmed() {
     peer.crash();
     fs::remove_file(peer.path("checkpoints/0")).unwrap();
     peer.start();
-    flip(&machine.path(FIRST_SEGMENT), 0);
+    machine.flip_in_archive(0);
     machine.connect_to(&peer);
     // It asks a second time only if the first answer has not repaired it.
     wait_until("it has asked twice", || machine.wire.connections() > 1);
@@ -317,7 +324,7 @@ fn a_read_error_in_the_scrub_does_not_stop_the_node() {
     // The peer answers, but has no records, so that nothing is written over the folder.
     let peer = Machine::founder(&[PARTITION]);
     machine.connect_to(&peer);
-    let (segment, folder) = (machine.path(FIRST_SEGMENT), machine.path("folder"));
+    let (segment, folder) = (machine.path(FIRST_PACKED), machine.path("folder"));
     fs::create_dir(&folder).unwrap();
     let swap = || renameat_with(CWD, &segment, CWD, &folder, RenameFlags::EXCHANGE).unwrap();
     swap();
@@ -337,9 +344,8 @@ fn the_scrub_finds_a_damaged_checkpoint() {
         (Machine::with_history(10), Machine::with_history(10));
     machine.connect_to(&peer);
     flip(&machine.path("checkpoints/0"), 1_000);
-    let segment = machine.path(FIRST_SEGMENT);
-    for place in [len_of(&segment) - 1, 100] {
-        flip(&segment, place);
+    for place in [books.ledger.archive_end().0 - 1, 100] {
+        machine.flip_in_archive(place);
         wait_until("it is repaired", || machine.archive_bytes() == peer.archive_bytes());
     }
     machine.settle(&mut books, 1);
@@ -357,22 +363,24 @@ fn the_scrub_goes_on_where_it_was_before_a_restart() {
     wait_until("the index has a file", || {
         files_in(&machine.path("index")).iter().any(|it| it.extension() == Some("run".as_ref()))
     });
-    let (segment, empty) = (machine.path(FIRST_SEGMENT), Machine::founder(&[PARTITION]));
-    machine.expect_archive_end(ArchiveOffset(len_of(&segment)));
+    let (dir, empty) = (machine.path(""), Machine::founder(&[PARTITION]));
+    machine.expect_archive_end(ArchiveOffset(machine.archive_bytes().len() as u64));
     machine.connect_to(&empty);
-    flip(&segment, 600_000);
+    machine.flip_in_archive(600_000);
     wait_until("it has come that far", || machine.wire.connections() > 0);
     machine.crash();
-    flip(&segment, 100);
+    machine.flip_in_archive(100);
 
-    // A repair takes 256 KiB, so this byte belongs to the second.
+    // A repair takes 256 KiB, which are packed into about 110 kB, so this byte belongs to the second.
     let (sender, after_one_repair) = std::sync::mpsc::channel();
-    let look = move |_: &mut u8| fs::read(segment).map(|bytes| drop(sender.send(bytes)));
-    machine.wire.after(300_000, look);
+    let read = move || meridian_store::read_archive(&dir, PARTITION, 0..700_000);
+    let look = move |_: &mut u8| read().map(|bytes| drop(sender.send(bytes)));
+    machine.wire.after(130_000, look);
     machine.connect_to(&peer);
     machine.start();
     let repaired = after_one_repair.recv_timeout(Duration::from_secs(120)).unwrap();
-    assert!(repaired[600_000] == peer.archive_bytes()[600_000], "the scrub has begun again");
+    let place = 600_000..600_100;
+    assert!(repaired[place.clone()] == peer.archive_bytes()[place], "the scrub has begun again");
 }
 
 #[test]
@@ -380,12 +388,12 @@ fn the_scrub_comes_back_to_the_beginning_of_an_archive_that_keeps_growing() {
     let ((machine, mut books, _), (peer, ..)) =
         (Machine::with_history(10), Machine::with_history(10));
     machine.connect_to(&peer);
-    let intact = peer.archive_bytes()[100];
+    let intact = &peer.archive_bytes()[..200];
     for _ in 0..3 {
-        flip(&machine.path(FIRST_SEGMENT), 100);
+        machine.flip_in_archive(100);
         wait_until("it is repaired", || {
             machine.settle(&mut books, 1);
-            machine.archive_bytes()[100] == intact
+            machine.archive_bytes().starts_with(intact)
         });
     }
 }

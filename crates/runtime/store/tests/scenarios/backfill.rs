@@ -105,7 +105,7 @@ fn a_backfill_goes_on_after_each_crash_and_never_calls_an_old_id_new() {
             .iter()
             .for_each(|it| it.submit(Job::Archive(PARTITION, batch.clone().into())));
         let wire = machine.wire.clone();
-        machine.wire.after(1_200_000, move |_| {
+        machine.wire.after(800_000, move |_| {
             wire.hide_sources(true);
             Err(ErrorKind::ConnectionReset.into())
         });
@@ -122,6 +122,7 @@ fn a_backfill_goes_on_after_each_crash_and_never_calls_an_old_id_new() {
             machine.look_up([books.fresh_id()]) == [LookupResult::AbsentBelow(batch.end())];
         was_indexed_early |= is_new && machine.path(GAP).exists();
     }
+    source.checkpoint(&books, 1 << 40);
     assert!(was_indexed_early && received < 4 * missing);
     assert!(machine.archive_bytes() == source.archive_bytes());
     machine.expect_to_recall(&decisions);

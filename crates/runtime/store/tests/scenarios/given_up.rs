@@ -9,8 +9,8 @@ use node::disk::{Done, Job, LookupResult, Replayed};
 use replication::NodeId;
 
 use crate::books::{Books, Settled};
-use crate::fetching::newcomer_at;
-use crate::machine::{Machine, PARTITION, flip, open_books, wait_until};
+use crate::fetching::{newcomer_at, packed_len};
+use crate::machine::{Machine, PARTITION, open_books, wait_until};
 
 /// The survivors' history. It shares only its openings with that of `Machine::with_history`.
 fn go_on_differently(machine: &Machine, transfers: usize) -> (Books, Vec<Settled>) {
@@ -23,11 +23,11 @@ fn go_on_differently(machine: &Machine, transfers: usize) -> (Books, Vec<Settled
 
 /// It has copied enough of the holder's archive to have stored some of the index.
 fn survivor_of_a_broken_copy() -> (Machine, Vec<Settled>) {
-    let (holder, books, lost) = Machine::with_history(150_000);
+    let (holder, _, lost) = Machine::with_history(150_000);
     let survivor = newcomer_at(&holder);
     survivor
         .wire
-        .after(books.ledger.archive_end().0 * 9 / 10, |_| Err(ErrorKind::ConnectionReset.into()));
+        .after(packed_len(&holder, 0) * 9 / 10, |_| Err(ErrorKind::ConnectionReset.into()));
     assert!(survivor.fetch().is_none());
     (survivor, lost)
 }
@@ -65,10 +65,10 @@ fn a_survivor_that_had_copied_part_of_it_fetches_anothers() {
 
 #[test]
 fn a_copy_that_is_still_under_way_fails() {
-    let (holder, lost_books, lost) = Machine::with_history(10_000);
+    let (holder, _, lost) = Machine::with_history(20_000);
     let mut survivor = newcomer_at(&holder);
     let ((stall, stalled), (resume, resumed)) = (mpsc::channel(), mpsc::channel());
-    survivor.wire.after(lost_books.ledger.archive_end().0 / 2, move |_| {
+    survivor.wire.after(packed_len(&holder, 0) / 2, move |_| {
         stall.send(()).unwrap();
         resumed.recv().map_err(std::io::Error::other)
     });
@@ -185,7 +185,8 @@ fn a_repair_does_not_bring_it_back() {
 
     // The last record that the two histories share.
     survivor.crash();
-    flip(&survivor.path("archive/0/000000000000.segment"), open_books().1.end().0 - 1);
+    survivor.unpack_archive();
+    survivor.flip_in_archive(open_books().1.end().0 - 1);
     let damaged_bytes = survivor.archive_bytes();
     survivor.connect_to(&lost);
     survivor.start();

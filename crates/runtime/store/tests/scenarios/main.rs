@@ -19,6 +19,7 @@ mod migration;
 mod moving;
 mod offline;
 mod offloading;
+mod packed;
 mod salvage;
 mod tears;
 mod unknown_formats;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Instant;
 
 use ledger::{
@@ -53,7 +54,7 @@ fn replica(segments: u64, counting_ids: bool) -> (Machine, Books, Vec<Settled>) 
 }
 
 fn segment(machine: &Machine, number: u64) -> PathBuf {
-    machine.path(&format!("archive/0/{number:012}.segment"))
+    machine.path(&format!("archive/0/{number:012}.packed"))
 }
 
 fn share_stores(machine: &Machine, peer: &mut Machine) {
@@ -369,8 +370,12 @@ fn a_lost_index_calls_no_id_new_until_it_has_been_rebuilt_from_the_stores() {
 fn only_a_segment_that_is_intact_and_that_both_sites_have_checkpointed_is_uploaded() {
     let (sites, none) = (Sites::new(), Watermark::default());
     let (mut stranger, mut other_books, _) = replica(1, true);
-    stranger.expect_archive_end(other_books.ledger.archive_end());
+    let last = Arc::new(other_books.settle(200).0);
+    stranger.submit(Job::Archive(PARTITION, last.clone()));
+    stranger.expect_archive_end(last.end());
     share_stores(&sites.machine, &mut stranger);
+    // The restart has taken its unfinished block, which a node's replay makes again.
+    stranger.submit(Job::Archive(PARTITION, last));
     stranger.settle(&mut other_books, 1);
     sites.machine.connect_to(&stranger);
     assert_deferred(sites.upload(&none, LEDGER), "checkpoint of the peer");
@@ -378,7 +383,7 @@ fn only_a_segment_that_is_intact_and_that_both_sites_have_checkpointed_is_upload
     assert_deferred(sites.upload(&none, LEDGER), "differs");
 
     // That peer cannot repair this. The byte belongs to a record that runs on into the next segment.
-    flip(&segment(&sites.machine, 0), SEGMENT_LEN - 1);
+    sites.machine.flip_in_archive(SEGMENT_LEN - 1);
     assert_deferred(sites.upload(&none, LEDGER), "repaired");
     assert!(sites.objects("a").is_empty());
 

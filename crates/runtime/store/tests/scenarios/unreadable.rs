@@ -82,8 +82,7 @@ fn a_read_error_in_the_archive_does_not_stop_a_node_that_rebuilds_its_index() {
     // The peer answers, but has no records, so that nothing is written over the folder.
     let peer = Machine::founder(&[PARTITION]);
     machine.connect_to(&peer);
-    let (segment, folder) =
-        (machine.path("archive/0/000000000000.segment"), machine.path("folder"));
+    let (segment, folder) = (machine.path("archive/0/000000000000.packed"), machine.path("folder"));
     fs::create_dir(&folder).unwrap();
     let swap = || renameat_with(CWD, &segment, CWD, &folder, RenameFlags::EXCHANGE).unwrap();
     swap();
@@ -104,9 +103,11 @@ fn a_read_error_in_the_archive_does_not_stop_a_node_that_rebuilds_its_index() {
 /// Opening a pipe that has no writer blocks in the kernel, as a read of a hung disk does.
 #[test]
 fn lookups_expire_while_a_read_hangs_and_each_is_answered_once() {
-    let (machine, _, decisions) = Machine::with_history(500);
+    let (mut machine, _, decisions) = Machine::with_history(500);
+    // Until then it has the records in memory.
+    machine.restart();
     machine.expect_to_recall(&decisions);
-    let (segment, pipe) = (machine.path("archive/0/000000000000.segment"), machine.path("pipe"));
+    let (segment, pipe) = (machine.path("archive/0/000000000000.packed"), machine.path("pipe"));
     mkfifoat(CWD, &pipe, Mode::RUSR | Mode::WUSR).unwrap();
     let swap = || renameat_with(CWD, &segment, CWD, &pipe, RenameFlags::EXCHANGE).unwrap();
     swap();

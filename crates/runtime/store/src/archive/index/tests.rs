@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use super::Runs;
 use super::run::{Draft, Header, Run};
-use crate::archive::{Archive, Segments};
+use crate::archive::Archive;
 use crate::data_dir::DataDir;
 use crate::files::{Reaper, create_dir};
 
@@ -103,7 +103,7 @@ fn a_merge_that_is_behind_lets_the_flushes_have_their_turns() {
     }
     let (data_dir, start) = (DataDir::unlocked(data_dir.path()), runs.through());
     create_dir(&data_dir.archive(PartitionId(0))).unwrap();
-    let (segment, _) = Segments::at(data_dir.archive(PartitionId(0))).place_of(0);
+    let segment = data_dir.archive(PartitionId(0)).join("000000000000.segment");
     std::fs::write(segment, [0; 100_000]).unwrap();
     let archive = Archive::open(&data_dir, PartitionId(0), start, runs).unwrap();
     let decisions = decisions(100_000).chain(decisions(125_000)).collect();
