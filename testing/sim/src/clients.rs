@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use ledger::{Confirmation, DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
+use ledger::{AccountId, Confirmation, DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
 use node::{CallId, Input, Time};
 use replication::NodeId;
 use service::{Call, Caller, Chain, Reply, RetryReason};
@@ -258,7 +258,7 @@ impl World<'_> {
     }
 
     /// Checks and records a node's reply, and schedules a retry unless the reply is final.
-    pub fn replied(&mut self, node: NodeId, id: CallId, reply: Reply) {
+    pub fn replied(&mut self, node: NodeId, id: CallId, mut reply: Reply) {
         say!(self, Calls, "reply {} from {}: {reply:?}", id.0, name(node));
         let process =
             self.machines[nodes::index(node)].process.as_mut().expect("only a process replies");
@@ -268,6 +268,11 @@ impl World<'_> {
             name(node),
             id.0
         );
+        if let (Call::PaymentChain(chain), Reply::Batch(replies)) =
+            (&self.clients.calls[id.0 as usize].call, &mut reply)
+        {
+            pad_if_cut(replies, chain.transfers().iter().map(|it| it.payment.debit).collect());
+        }
         match self.clients.calls[id.0 as usize].chain.clone() {
             Some(chain) => self.replied_to_chain(node, id, chain, reply),
             None => self.take_reply(node, id, reply),
@@ -279,13 +284,7 @@ impl World<'_> {
         let len = chain.transfers().len();
         let mut replies =
             if let Reply::Batch(replies) = reply { replies } else { vec![reply; len] };
-        // A chain may be cut where its debit account changes. The API then offers the rest again.
-        if let Some([last, next]) =
-            chain.transfers().get(replies.len().saturating_sub(1)..).and_then(<[_]>::first_chunk)
-            && last.debit != next.debit
-        {
-            replies.resize(len, Reply::Retry(RetryReason::NotStarted));
-        }
+        pad_if_cut(&mut replies, chain.transfers().iter().map(|it| it.debit).collect());
         check!(replies.len() == len, "a chain of {len} is answered with {replies:?}");
         let mut rest = Vec::new();
         for ((id, reply), &transfer) in (first.0..).zip(replies).zip(chain.transfers()) {
@@ -369,6 +368,15 @@ impl World<'_> {
         self.take_live_reply(id, &reply);
         self.clients.calls[id.0 as usize].reply = Some((self.now, reply));
         self.clients.find_due();
+    }
+}
+
+/// A chain may be cut where its debit account changes. The API then offers the rest again.
+fn pad_if_cut(replies: &mut Vec<Reply>, debits: Vec<AccountId>) {
+    if let Some([last, next, ..]) = debits.get(replies.len().saturating_sub(1)..)
+        && last != next
+    {
+        replies.resize(debits.len(), Reply::Retry(RetryReason::NotStarted));
     }
 }
 

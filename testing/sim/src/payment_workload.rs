@@ -25,6 +25,8 @@ pub const QUOTA: u32 = 2;
 #[derive(Default)]
 pub struct PaymentWorkload {
     begun: Vec<PaymentStep>,
+    /// Whether some chains debit several accounts.
+    pub mixes_payers: bool,
 }
 
 /// One of the accounts, numbered from 0.
@@ -103,10 +105,12 @@ impl PaymentWorkload {
         let Some(step @ PaymentStep { payment, .. }) = earlier else {
             let step = self.first_step(None, now, rng);
             let (payer, more) = (step.payment.debit, rng.pick(&[0, 0, 0, 0, 1, 3]));
-            let later = (0..more).map(|_| self.first_step(Some(payer), now, rng));
+            let is_mixed = self.mixes_payers && more > 0 && rng.percent(60);
+            let later = (0..more).map(|_| self.first_step((!is_mixed).then_some(payer), now, rng));
             let chain = Chain::new([step].into_iter().chain(later).collect()).filter(|_| more > 0);
             let call = chain.map_or(step_call(PaymentCall::Begin(step)), Call::PaymentChain);
-            return (caller(payer, rng), call);
+            let is_operators = is_mixed && rng.percent(50);
+            return (if is_operators { Caller::Operator } else { caller(payer, rng) }, call);
         };
         let Leg { credit: payee, amount: whole } = payment.legs.first();
         let part: Amount = amount(rng.within(1..=whole.get() + 2));

@@ -108,6 +108,7 @@ impl Plan {
                     world.upgrade();
                     if self.payments || seed % 11 < 4 {
                         world.begin_payments();
+                        world.clients.payments.iter_mut().for_each(|it| it.mixes_payers = true);
                     }
                     if seed % 23 < 8 {
                         world.follow_any_feed_live();

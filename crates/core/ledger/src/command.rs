@@ -155,6 +155,9 @@ pub enum Command {
     StandbyCut(CutTag),
     /// Asks the admin partition to end a part of the pause after a loss.
     ConfirmBlocks(CallRef, Confirmation),
+    /// As [`Self::Ordered`], for a pay or a hold. Any other step stays undecided.
+    OrderedStep(Box<StepRequest>),
+    ChainedOrderedStep(Box<StepRequest>),
 }
 
 /// The two encodings of a request to move or hold money.
@@ -200,16 +203,30 @@ impl Command {
 
     pub(crate) fn is_ordered(&self) -> bool {
         matches!(self, Self::Ordered(_) | Self::ChainedOrdered(_))
+            || matches!(self, Self::OrderedStep(_) | Self::ChainedOrderedStep(_))
     }
 
     pub(crate) fn is_chained(&self) -> bool {
-        matches!(self, Self::Chained(_) | Self::ChainedStep(_) | Self::ChainedOrdered(_))
+        matches!(self, Self::Chained(_) | Self::ChainedStep(_))
+            || matches!(self, Self::ChainedOrdered(_) | Self::ChainedOrderedStep(_))
     }
 
     pub(crate) fn step(&self) -> Option<&StepRequest> {
         match self {
             Self::Step(request) | Self::ChainedStep(request) => Some(request),
+            Self::OrderedStep(request) | Self::ChainedOrderedStep(request) => Some(request),
             _ => None,
+        }
+    }
+
+    /// The same request as a row of an ordered batch, which any partition may log.
+    pub fn into_ordered(self) -> Self {
+        match self {
+            Self::Transfer(request) => Self::Ordered(request),
+            Self::Chained(request) => Self::ChainedOrdered(request),
+            Self::Step(request) => Self::OrderedStep(request),
+            Self::ChainedStep(request) => Self::ChainedOrderedStep(request),
+            other => other,
         }
     }
 
@@ -225,7 +242,7 @@ impl Command {
     pub fn weight(&self) -> usize {
         match self {
             Self::Open(_, openings, _) => 1 + openings.len() / 2,
-            Self::Step(it) | Self::ChainedStep(it) => 1 + 2 * it.step.payment.legs.as_slice().len(),
+            _ if let Some(it) = self.step() => 1 + 2 * it.step.payment.legs.as_slice().len(),
             Self::Expire(most) => 1 + 2 * usize::from(*most),
             Self::Position(..) | Self::OpenOwn(..) => 4,
             Self::Proposal(_, asked) => 1 + asked.1.len_in_bytes() / 1024,

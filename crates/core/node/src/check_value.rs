@@ -57,8 +57,8 @@ impl CheckValue {
     pub(crate) fn of_order(command: &Command) -> Self {
         match command {
             Command::Chained(_) | Command::ChainedStep(_) => Self(1),
-            Command::Ordered(_) => Self(2),
-            Command::ChainedOrdered(_) => Self(3),
+            Command::Ordered(_) | Command::OrderedStep(_) => Self(2),
+            Command::ChainedOrdered(_) | Command::ChainedOrderedStep(_) => Self(3),
             _ => Self(0),
         }
     }

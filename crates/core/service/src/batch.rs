@@ -17,7 +17,7 @@ pub struct Batch<T = Transfer> {
 /// One or more transfers with distinct IDs, that take effect in their order. They are logged together,
 /// so they take one round however many they are.
 ///
-/// Plain transfers may debit several accounts. The reply to such a chain may
+/// They may debit several accounts. The reply to such a chain may
 /// cover only its start: it ends before the first further account that is not known to be the caller's.
 /// The rest has then not been logged.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize)]
@@ -26,12 +26,8 @@ pub struct Chain<T = Transfer>(Vec<T>);
 impl<T: Copy + Into<PaymentStep>> Chain<T> {
     /// Returns `None` if the transfers do not form a chain.
     pub fn new(transfers: Vec<T>) -> Option<Self> {
-        let mut steps = transfers.iter().map(|&it| it.into());
-        let (debit, mut ids) = (steps.clone().next()?.payment.debit, BTreeSet::new());
-        let is_chain = (steps.clone().all(|it| it.payment.debit == debit)
-            || steps.clone().all(|it| it.as_transfer().is_some()))
-            && steps.all(|it| ids.insert(it.payment.id));
-        is_chain.then_some(Self(transfers))
+        let ids = BTreeSet::from_iter(transfers.iter().map(|&it| it.into().payment.id));
+        (!ids.is_empty() && ids.len() == transfers.len()).then_some(Self(transfers))
     }
 
     pub fn transfers(&self) -> &[T] {

@@ -8,7 +8,9 @@ use ledger::{
     Refusal, ReturnId, Transfer, TransferId,
 };
 use node::{CallId, Message};
-use service::{Call, Caller, Cursor, FeedQuery, PaymentCall, PaymentHistory, PaymentReply, Reply};
+use service::{
+    Call, Caller, Chain, Cursor, FeedQuery, PaymentCall, PaymentHistory, PaymentReply, Reply,
+};
 
 use super::full_disks::report_space;
 use super::helpers::append;
@@ -24,6 +26,8 @@ use crate::world::World;
 scripts![
     post_and_void_race_through_two_gateways,
     post_races_its_expiry,
+    chain_of_pays_and_holds_across_accounts_is_decided_in_one_epoch,
+    chain_of_holds_goes_on_across_machines_and_a_lost_leader: SixMachines,
     post_is_delayed_until_its_hold_has_expired,
     post_comes_before_its_hold,
     post_meets_a_replica_that_lacks_its_hold,
@@ -70,6 +74,46 @@ fn post_and_void_race_through_two_gateways(world: &mut World) {
         let fair = [[Some(Settled), None, Some(Settled)], [None, Some(Voided), None]];
         check!(fair.contains(&outcomes), "the rivals get {outcomes:?}");
     }
+}
+
+/// Party 4 has nothing but what each of its rows has just brought in.
+fn send_a_chain_across_accounts(world: &mut World, gateway: Nodes) -> (CallId, Vec<TransferId>) {
+    let rows = [(0, 4, 0), (4, 1, 0), (2, 4, 0), (4, 3, 60), (1, 4, 0), (4, 0, 60)];
+    let steps = rows.map(|(payer, payee, seconds)| {
+        let payments = world.clients.payments.as_mut().expect("the script has begun payments");
+        let reference = "INV 7".parse().expect("a valid reference");
+        let payment = Payment { reference, ..payments.payment(payer, &[(payee, 5)]) };
+        payments.begin(payment, Deadline::default(), seconds)
+    });
+    let call = Call::PaymentChain(Chain::new(steps.into()).expect("the steps form a chain"));
+    world.clients.send_until_answered(world.now + ms(500), Caller::Operator, call.clone());
+    (world.call(gateway.id(), Caller::Operator, call), steps.map(|it| it.payment.id).into())
+}
+
+fn expect_the_chain_to_succeed(world: &mut World, ids: &[TransferId]) {
+    world.expect("the chain is decided", |world| {
+        ids.iter().all(|&id| !world.steps(id).1.is_empty())
+    });
+    let outcomes = Vec::from_iter(ids.iter().map(|&id| world.steps(id).1[0].outcome));
+    check!(outcomes == [Settled, Settled, Settled, Held, Settled, Held], "it gets {outcomes:?}");
+}
+
+fn chain_of_pays_and_holds_across_accounts_is_decided_in_one_epoch(world: &mut World) {
+    begin_payments_and_quiesce(world);
+    let (call, ids) = send_a_chain_across_accounts(world, B1);
+    reply(world, call);
+    expect_the_chain_to_succeed(world, &ids);
+    let epochs = Vec::from_iter(ids.iter().map(|&id| world.steps(id).0[0]));
+    check!(epochs.iter().all(|&it| it == epochs[0]), "its rows have the epochs {epochs:?}");
+}
+
+fn chain_of_holds_goes_on_across_machines_and_a_lost_leader(world: &mut World) {
+    begin_payments_and_quiesce(world);
+    let leader = world.leader(world.setup.placement.of_account(party(0)));
+    let (_, ids) = send_a_chain_across_accounts(world, follower(world));
+    world.wait(1..=6);
+    world.crash(leader.into_iter().collect());
+    expect_the_chain_to_succeed(world, &ids);
 }
 
 /// The posts span the instant at which their holds expire, so some must win and some must lose.

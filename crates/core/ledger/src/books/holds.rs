@@ -123,7 +123,13 @@ impl Holds {
     /// A member may have only as many holds as there are free slots. Otherwise one could take them all,
     /// for a week.
     pub fn has_slot_for(&self, member: MemberId) -> bool {
-        self.members.0.get(&member).map_or(0, |it| it.count) + self.open.len() < self.slots
+        self.has_slot_after(0, member)
+    }
+
+    /// Whether that holds even after so many more holds, whoever's they are.
+    pub fn has_slot_after(&self, more: usize, member: MemberId) -> bool {
+        self.members.0.get(&member).map_or(0, |it| it.count) + self.open.len() + 2 * more
+            < self.slots
     }
 
     /// How many holds the members' sums count, and their total.

@@ -17,10 +17,11 @@ fn of_place(from: PartitionId, to: PartitionId, step: Step) -> Checksum {
 impl Body {
     pub fn checksum(&self, from: PartitionId, to: PartitionId, step: Step) -> u64 {
         let sum = of_place(from, to, step);
-        let Self::Requests(Requests { ids, credits, receipts, steps, debits }) = self else {
+        let Self::Requests(Requests { ids, credits, receipts, steps, debits, terms }) = self else {
             return sum.with(check_value_of(self)).0;
         };
         let sum = sum.with(check_value_of(&(ids.len(), credits.len(), receipts, debits)));
+        let sum = terms.iter().map(check_value_of).fold(sum, Checksum::with);
         let sum = ids.iter().map(|request| request.check_value()).fold(sum, Checksum::with);
         let sum = credits.iter().map(check_value_of_transfer).fold(sum, Checksum::with);
         let Some(StepRequests { keys, legs, positions, openings }) = steps.as_deref() else {
@@ -66,6 +67,7 @@ mod tests {
             ids: requests().take(2).map(plain).collect(),
             credits: transfers().take(2).collect(),
             receipts: None,
+            terms: Vec::new(),
             steps: Some(StepRequests { keys, legs, ..StepRequests::default() }.into()),
             debits: transfers()
                 .take(1)

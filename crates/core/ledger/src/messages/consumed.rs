@@ -105,9 +105,15 @@ impl Consumed {
 #[inline]
 fn without_transfers(body: &Body) -> Body {
     match body {
-        Body::Requests(Requests { ids: _, credits: _, receipts, steps, debits }) => {
+        Body::Requests(Requests { ids: _, credits: _, receipts, steps, debits, terms }) => {
             let (receipts, steps, debits) = (receipts.clone(), steps.clone(), debits.clone());
-            Body::Requests(Requests { receipts, steps, debits, ..Requests::default() })
+            Body::Requests(Requests {
+                receipts,
+                steps,
+                debits,
+                terms: terms.clone(),
+                ..Requests::default()
+            })
         }
         Body::Votes(Votes { ids: _, credits: _, directives, stable, reports, steps, quotes }) => {
             let (directives, stable, reports) = (directives.clone(), *stable, reports.clone());

@@ -24,7 +24,9 @@ pub(crate) mod shared;
 pub(crate) mod steps;
 
 use model::encoding::Checksum;
-use model::{DeclineReason, MemberId, Outcome, PartitionId, PaymentKind, Timestamp, Transfer};
+use model::{
+    DeclineReason, MemberId, Outcome, PartitionId, PaymentKind, PaymentStep, Timestamp, Transfer,
+};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::epoch::Phase;
@@ -71,6 +73,7 @@ enum Encoded<
     Quotes,
     Outcomes,
     Booking,
+    Terms,
 > {
     Requests(Requests),
     Votes(Votes),
@@ -82,11 +85,15 @@ enum Encoded<
     OrderedVotes(Votes, Option<StepVotes>, Quotes),
     OrderedVerdicts(Verdicts, Option<StepVerdicts>, Outcomes),
     BookedVerdicts(Verdicts, Option<StepVerdicts>, Outcomes, Booking),
+    RequestsWithTerms(Requests, Option<StepRequests>, Debits, Terms),
 }
 
 impl Serialize for Body {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let encoded = match self {
+            Self::Requests(it) if !it.terms.is_empty() => {
+                Encoded::RequestsWithTerms(it, it.steps.as_ref(), &it.debits, &it.terms)
+            }
             Self::Requests(it) if !it.debits.is_empty() => {
                 Encoded::OrderedRequests(it, it.steps.as_ref(), &it.debits)
             }
@@ -130,6 +137,9 @@ impl<'de> Deserialize<'de> for Body {
             Encoded::OrderedRequests(it, steps, debits) => {
                 Self::Requests(Requests { steps, debits, ..it })
             }
+            Encoded::RequestsWithTerms(it, steps, debits, terms) => {
+                Self::Requests(Requests { steps, debits, terms, ..it })
+            }
             Encoded::OrderedVotes(it, steps, quotes) => Self::Votes(Votes { steps, quotes, ..it }),
             Encoded::OrderedVerdicts(it, steps, debits) => {
                 Self::Verdicts(Verdicts { steps, debits, ..it })
@@ -152,9 +162,12 @@ pub(crate) struct Requests {
     pub receipts: Option<Box<ReceiptChecksums>>,
     #[serde(skip)]
     pub steps: Option<Box<StepRequests>>,
-    /// The ordered transfers that debit the receiver's accounts.
+    /// The rows of ordered batches that debit the receiver's accounts.
     #[serde(skip)]
     pub debits: Vec<Debit>,
+    /// One for each of those if the entry has an ordered step, and otherwise none.
+    #[serde(skip)]
+    pub terms: Vec<DebitTerms>,
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -231,6 +244,7 @@ impl Body {
                 receipts: None,
                 steps: None,
                 debits: Vec::new(),
+                terms: Vec::new(),
             }),
             Phase::Votes => Self::Votes(Votes {
                 ids: Vec::new(),
@@ -269,9 +283,14 @@ impl Body {
 
     pub fn is_empty(&self) -> bool {
         match self {
-            Self::Requests(Requests { ids, credits, receipts: None, steps: None, debits }) => {
-                ids.is_empty() && credits.is_empty() && debits.is_empty()
-            }
+            Self::Requests(Requests {
+                ids,
+                credits,
+                receipts: None,
+                steps: None,
+                debits,
+                terms,
+            }) => ids.is_empty() && credits.is_empty() && debits.is_empty() && terms.is_empty(),
             Self::Votes(Votes {
                 ids,
                 credits,
@@ -317,9 +336,26 @@ impl Times {
 /// Asks an account's partition for a quote, and later to post the debit.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct Debit {
+    /// For a step, its first leg with the sum of all.
     pub transfer: Transfer,
     /// How many of the same message's credits come before it in the entry.
     pub credits_before: usize,
+}
+
+/// What a [`Debit`] lacks if payments are among its batch.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct DebitTerms {
+    /// `None` for a plain transfer. A hold's verdict is that it has settled.
+    pub step: Option<PaymentStep>,
+    /// How many of the same message's legs come before it in the entry.
+    pub legs_before: usize,
+}
+
+impl Requests {
+    /// The step that the debit at this place stands for.
+    pub fn step_of_debit(&self, place: usize) -> Option<&PaymentStep> {
+        self.terms.get(place)?.step.as_ref()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

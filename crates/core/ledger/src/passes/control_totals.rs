@@ -11,7 +11,9 @@ use model::{Change, Decision, Outcome, StepDecision, StepOutcome};
 use crate::books::dedup_window::Remembered;
 use crate::books::payments::check_value_of_step;
 use crate::messages::{Requests, Verdicts};
+use crate::passes::ordered::credited_by;
 use crate::passes::routes::{Route, Routes, StepRoute};
+use crate::passes::steps::outcome_of_first;
 use crate::{
     Books, DecisionNotice, Divergence, Entry, Event, PaymentRequest, Request, StepRequest,
 };
@@ -88,9 +90,13 @@ impl Books {
     ) -> Option<u64> {
         let (payment, placement) = (&step.payment, self.placement());
         let outcome = *unread[placement.of_id(payment.id).index()].keys.split_off_first()?;
+        if let Some(debit) = route.debit {
+            let verdict = unread[debit.index()].debits.split_off_first()?;
+            (verdict.map(|it| outcome_of_first(&step, it)) == outcome).then_some(())?;
+        }
         for (leg, to) in payment.legs.as_slice().iter().zip(route.legs()) {
             unread[to.index()].legs.split_off_first().filter(|&&it| it == outcome)?;
-            if outcome == Some(StepOutcome::Settled) {
+            if outcome == Some(StepOutcome::Settled) && route.debit.is_none() {
                 self.accounts.explain(payment.debit, -leg.amount.signed());
             }
         }
@@ -116,9 +122,12 @@ impl Books {
             for (transfer, _) in requests.credits.iter().zip(credits).filter(|it| *it.1) {
                 self.accounts.explain(transfer.credit, transfer.amount.signed());
             }
-            let debits = requests.debits.iter().map(|it| it.transfer).zip(debits);
-            for (transfer, _) in debits.filter(|it| *it.1 == Some(Outcome::Settled)) {
-                self.accounts.explain(transfer.debit, -transfer.amount.signed());
+            let debits = requests.debits.iter().enumerate().zip(debits);
+            for ((place, debit), _) in debits.filter(|it| *it.1 == Some(Outcome::Settled)) {
+                let step = requests.step_of_debit(place).copied().unwrap_or(debit.transfer.into());
+                for (_, amount) in credited_by(&step) {
+                    self.accounts.explain(step.payment.debit, -amount.signed());
+                }
             }
             let legs = requests.steps.iter().flat_map(|it| &it.legs).zip(legs);
             let settled = legs.filter(|it| *it.1 == Some(StepOutcome::Settled));

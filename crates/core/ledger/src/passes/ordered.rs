@@ -1,4 +1,5 @@
-//! An ordered batch whose transfers debit several accounts, decided in one epoch.
+//! An ordered batch whose transfers debit several accounts, decided in one epoch. A pay or a hold counts as a
+//! transfer of the sum of its legs.
 //!
 //! The whole batch is logged in one partition, which decides it for the others:
 //!
@@ -13,18 +14,28 @@
 //! A transfer settles only if the lower figure covers it, and is declined only if the higher one does not.
 //! In between it stays undecided, like the rest of its chain, and its gateway logs it alone in its account's partition.
 //!
+//! A hold also needs a slot in its payer's partition. Unless that has one whatever else the epoch opens, its quote's
+//! lower figure covers nothing.
+//!
 //! The credits of earlier logs and commands, and the ends of holds, are booked before the batch. From rules 5
 //! the higher figure counts them. Otherwise a statement could show the funds for a debit that was declined.
 
 use std::collections::BTreeSet;
 
-use model::{AccountId, Amount, DeclineReason, Outcome, PaymentStep, Rules, StepAction, Transfer};
+use model::{
+    AccountId, Amount, DeclineReason, Outcome, PartitionId, PaymentStep, Rules, StepAction,
+};
 
-use crate::messages::{CreditVote, Debit, Quote, Requests, Votes};
+use crate::books::account_table::RowNumber;
+use crate::messages::{Debit, Quote, Requests, Verdicts, Votes};
 use crate::passes::debit::{Credits, decide_debit, post_debit};
+use crate::passes::steps::outcome_of_first;
 use crate::{Books, Command, Divergence, Entry, Intent, Map};
 
-/// By how much an entry's ordered transfers have changed each balance so far.
+/// A lower figure that covers nothing, whatever a batch adds to it.
+const NO_FUNDS: i128 = i128::MIN / 2;
+
+/// By how much an entry's ordered transfers have changed each account's funds so far.
 pub(crate) struct Tally<'a> {
     changes: Map<AccountId, i128>,
     entry: &'a Entry,
@@ -48,12 +59,29 @@ impl<'a> Tally<'a> {
     }
 }
 
+/// For a row that is ordered, the index of its debit's partition, and that partition's quote for it.
+#[inline]
+pub(super) fn next_quote(
+    debit: Option<PartitionId>,
+    votes: &[&Votes],
+    verdicts: &[Verdicts],
+) -> Result<Option<(usize, Quote)>, Divergence> {
+    let Some(debit) = debit.map(PartitionId::index) else { return Ok(None) };
+    let quote = votes[debit].quotes.get(verdicts[debit].debits.len());
+    Ok(Some((debit, *quote.ok_or(Divergence::Message)?)))
+}
+
 impl Books {
     /// The first pass quotes each debit's account, from the state in which the epoch began.
-    pub(crate) fn quote(&self, entry: &Entry, requests: &[&Requests], votes: &mut [Votes]) {
+    pub(crate) fn quote(
+        &self,
+        entry: &Entry,
+        requests: &[&Requests],
+        votes: &mut [Votes],
+    ) -> Result<(), Divergence> {
         let debits = || requests.iter().flat_map(|it| &it.debits).map(|it| it.transfer);
         if debits().next().is_none() {
-            return;
+            return Ok(());
         }
         let mut rows = self.accounts.find_all(debits().map(|it| it.debit)).into_iter();
         let mut wanted = sums(debits().map(|it| (it.debit, it.amount)));
@@ -69,28 +97,39 @@ impl Books {
             };
             wanted.get_mut(&account).into_iter().for_each(|sum| *sum += amount.wide());
         }
+        let own_steps =
+            entry.commands.iter().filter(|it| !it.is_ordered()).filter_map(Command::step);
+        let ordered_steps = requests.iter().flat_map(|it| &it.terms).flat_map(|it| &it.step);
+        let steps = own_steps.map(|it| &it.step).chain(ordered_steps);
+        let new_holds = steps.filter(|it| matches!(it.action, StepAction::Hold(..))).count();
         let counts_gains = self.rules() >= Rules::V5;
         let mut gains = if counts_gains { self.releasable(entry, &wanted) } else { Map::default() };
         for (requests, votes) in requests.iter().zip(votes) {
             let own =
                 sums(requests.debits.iter().map(|it| (it.transfer.debit, it.transfer.amount)));
-            let quote = |(&Debit { transfer, .. }, row): (_, Option<_>)| {
+            let quote = |((place, &Debit { transfer, .. }), row): (_, Option<_>)| {
                 let Some(row) = row.filter(|_| !transfer.is_reservation()) else {
-                    return Quote::Decline(DeclineReason::UnknownAccount);
+                    return Ok(Quote::Decline(DeclineReason::UnknownAccount));
                 };
                 if self.is_paused(transfer.debit) {
-                    return Quote::Paused;
+                    return Ok(Quote::Paused);
                 }
                 let held = self.held(transfer.debit);
                 let exact = Quote::of(self.accounts.row(row), held, &self.state.suspended);
-                let Quote::Funds { most, .. } = exact else { return exact };
+                let Quote::Funds { most, .. } = exact else { return Ok(exact) };
                 let rivals = wanted[&transfer.debit] - own[&transfer.debit];
                 // However much the rivals want, they cannot take more than there is.
-                let least = (most - rivals).max(most.min(0));
+                let mut least = (most - rivals).max(most.min(0));
+                if let Some(step) = requests.step_of_debit(place)
+                    && !self.is_sure_of_a_slot(step, row, new_holds)?
+                {
+                    least = NO_FUNDS;
+                }
                 let most = most + gains.get(&transfer.debit).copied().unwrap_or_default();
-                Quote::Funds { least, most }
+                Ok(Quote::Funds { least, most })
             };
-            votes.quotes = requests.debits.iter().zip(&mut rows).map(quote).collect();
+            let debits = requests.debits.iter().enumerate().zip(&mut rows);
+            votes.quotes = debits.map(quote).collect::<Result<_, _>>()?;
             // These are booked before any later log's batch. Their own log's second pass counts them itself.
             for (account, amount) in
                 credits_in(requests).filter(|it| counts_gains && wanted.contains_key(&it.0))
@@ -98,6 +137,20 @@ impl Books {
                 *gains.entry(account).or_default() += amount.wide();
             }
         }
+        Ok(())
+    }
+
+    /// Whether the third pass can open the step's hold, if it is one of these `new_holds`.
+    fn is_sure_of_a_slot(
+        &self,
+        step: &PaymentStep,
+        payer: RowNumber,
+        new_holds: usize,
+    ) -> Result<bool, Divergence> {
+        let Some(expires) = step.expires_if_held_at(self.time()) else { return Ok(true) };
+        let member = self.accounts.row(payer).member;
+        Ok(self.state.payments.holds.has_slot_after(new_holds - 1, member)
+            && self.hold((expires, step.payment.id))?.is_none())
     }
 
     /// The most that the holds which this entry ends could release in each of these accounts.
@@ -110,53 +163,65 @@ impl Books {
         released.map(|&account| (account, self.held(account))).collect()
     }
 
-    /// The second pass decides an ordered transfer whose ID is new. Returns `None` if its outcome
+    /// The second pass decides an ordered row whose ID is new. Returns `None` if its outcome
     /// depends on other logs.
-    pub(crate) fn decide_ordered(
+    pub(super) fn decide_ordered(
         &self,
-        transfer: Transfer,
-        (quote, credit_vote): (Quote, CreditVote),
+        step: &PaymentStep,
+        (mut payer, mut credits): (Quote, Credits),
         tally: &mut Tally,
     ) -> Option<Outcome> {
         if self.rules() < Rules::V3 {
             return None;
         }
-        let change = |account| tally.changes.get(&account).copied();
-        let (payers_change, payees_change) = (change(transfer.debit), change(transfer.credit));
-        let (gained, is_v5) = (payers_change.unwrap_or_default(), self.rules() >= Rules::V5);
-        let mut payer = quote;
-        if let Quote::Funds { least, most } = &mut payer {
-            // A corrupt quote may have any figures.
+        let (debit, legs, is_v5) =
+            (step.payment.debit, step.payment.legs, self.rules() >= Rules::V5);
+        let amount = legs.total();
+        if self.is_late(step) {
+            payer = Quote::Decline(DeclineReason::DeadlinePassed);
+        } else if let Quote::Funds { least, most } = &mut payer {
+            let gained = tally.changes.get(&debit).copied().unwrap_or_default();
+            // Only a corrupt quote could overflow.
             (*least, *most) = (least.saturating_add(gained), most.saturating_add(gained));
-            if is_v5 && transfer.amount.wide() > *most {
-                *most += tally.other_credits(transfer.debit);
+            if is_v5 && amount.wide() > *most {
+                *most += tally.other_credits(debit);
             }
         }
-        let credits = match credit_vote {
-            // The vote did not know of the room that earlier debits have made. Those of other logs are
-            // booked before an earlier credit of this batch.
-            CreditVote::Decline(DeclineReason::Overflow)
-                if payees_change.is_some_and(|it| is_v5 || it < 0) =>
-            {
-                Credits::Postpone
-            }
-            vote => vote.into(),
-        };
-        let request = || Intent::Payment(transfer.into());
-        let outcome = decide_debit(transfer.amount, payer, credits, &self.answers, request)?;
+        // The vote did not know of the room that earlier debits have made. Those of other logs are
+        // booked before an earlier credit of this batch.
+        let mut payees_changes =
+            legs.as_slice().iter().filter_map(|it| tally.changes.get(&it.credit));
+        if credits == Credits::Decline(DeclineReason::Overflow)
+            && payees_changes.any(|&change| is_v5 || change < 0)
+        {
+            credits = Credits::Postpone;
+        }
+        let request = || Intent::Payment(*step);
+        let outcome = decide_debit(amount, payer, credits, &self.answers, request)?;
         if outcome == Outcome::Settled {
-            *tally.changes.entry(transfer.debit).or_default() -= transfer.amount.wide();
-            *tally.changes.entry(transfer.credit).or_default() += transfer.amount.wide();
+            *tally.changes.entry(debit).or_default() -= amount.wide();
+            for (credit, amount) in credited_by(step) {
+                *tally.changes.entry(credit).or_default() += amount.wide();
+            }
         }
         Some(outcome)
     }
 
-    /// The third pass posts a debit that has settled.
-    pub(crate) fn finish_debit(
+    /// The third pass carries out the debit at this place, after the legs that come before it.
+    pub(super) fn finish_debit(
         &mut self,
-        transfer: Transfer,
-        outcome: Option<Outcome>,
+        place: usize,
+        (requests, verdicts): (&Requests, &Verdicts),
+        (leg_rows, legs_done): (&[Option<RowNumber>], &mut usize),
     ) -> Result<(), Divergence> {
+        while *legs_done < requests.terms.get(place).map_or(0, |terms| terms.legs_before) {
+            self.finish_leg(requests, verdicts, leg_rows, *legs_done)?;
+            *legs_done += 1;
+        }
+        let (transfer, outcome) = (requests.debits[place].transfer, verdicts.debits[place]);
+        if let Some(step) = requests.step_of_debit(place) {
+            return outcome.map_or(Ok(()), |outcome| self.finish_debit_of_step(step, outcome));
+        }
         self.list_if_declined(transfer, outcome);
         if outcome == Some(Outcome::Settled) {
             let held = self.held(transfer.debit);
@@ -165,6 +230,32 @@ impl Books {
                 .ok_or(Divergence::Message)?;
         }
         Ok(())
+    }
+
+    /// It tests the funds and the slot again, so that no corrupt quote or verdict takes an account past its limit.
+    fn finish_debit_of_step(
+        &mut self,
+        step: &PaymentStep,
+        outcome: Outcome,
+    ) -> Result<(), Divergence> {
+        if !step.is_well_formed() || step.key().number != 0 {
+            return Err(Divergence::Message);
+        }
+        if let Outcome::Declined(reason) = outcome {
+            self.list_decline(step, reason);
+            return Ok(());
+        }
+        let payment = &step.payment;
+        let number = self.accounts.find(payment.debit).ok_or(Divergence::Message)?;
+        let (row, held) = (self.accounts.row(number), self.held(payment.debit));
+        let is_funded = row.after_debit(payment.legs.total(), held, &self.state.suspended).is_ok();
+        if !is_funded || !self.is_sure_of_a_slot(step, number, 1)? {
+            return Err(Divergence::Message);
+        }
+        if let Some(expires) = step.expires_if_held_at(self.time()) {
+            self.open_hold((expires, payment.id), payment, row.member);
+        }
+        self.debit_payer(step, number, outcome_of_first(step, outcome))
     }
 }
 
@@ -176,7 +267,7 @@ fn sums(amounts: impl Iterator<Item = (AccountId, Amount)>) -> Map<AccountId, i1
 }
 
 /// What the step credits to each leg's account, if it settles.
-fn credited_by(step: &PaymentStep) -> impl Iterator<Item = (AccountId, Amount)> {
+pub(super) fn credited_by(step: &PaymentStep) -> impl Iterator<Item = (AccountId, Amount)> {
     let legs = step.payment.legs.as_slice().iter().filter(|_| moves_money(step));
     legs.map(|leg| (leg.credit, leg.amount))
 }

@@ -2,11 +2,11 @@
 //!
 //! Placement takes a keyed hash, so each request is placed once, and the second pass follows the same routes.
 
-use model::{LinkedLegs, PartitionId, Payment, Placement};
+use model::{LinkedLegs, PartitionId, Payment, Placement, Transfer};
 
 use crate::messages::receipt::ReceiptChecksums;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
-use crate::messages::{Debit, Requests, Verdicts};
+use crate::messages::{Debit, DebitTerms, Requests, Verdicts};
 use crate::passes::position;
 use crate::{Command, Entry, PaymentRequest, Request};
 
@@ -32,6 +32,7 @@ pub(crate) struct Route {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StepRoute {
     pub home: PartitionId,
+    pub debit: Option<PartitionId>,
     legs: [PartitionId; LinkedLegs::LEN_MAX],
     len: u8,
 }
@@ -45,9 +46,10 @@ struct Counts {
 }
 
 impl StepRoute {
-    fn of(payment: &Payment, placement: &Placement) -> Self {
+    fn of(payment: &Payment, is_ordered: bool, placement: &Placement) -> Self {
         let home = placement.of_id(payment.id);
-        let mut route = Self { home, legs: [home; _], len: 0 };
+        let debit = is_ordered.then(|| placement.of_account(payment.debit));
+        let mut route = Self { home, debit, legs: [home; _], len: 0 };
         for partition in payment.credit_partitions(*placement) {
             route.legs[usize::from(route.len)] = partition;
             route.len += 1;
@@ -78,7 +80,8 @@ impl Routes {
                     transfers.push(Route { id, credit, debit });
                 }
                 Some(PaymentRequest::Step(request)) => {
-                    let route = StepRoute::of(&request.step.payment, placement);
+                    let route =
+                        StepRoute::of(&request.step.payment, command.is_ordered(), placement);
                     counts[route.home.index()].keys += 1;
                     route.legs().iter().for_each(|partition| counts[partition.index()].legs += 1);
                     steps.push(route);
@@ -87,6 +90,10 @@ impl Routes {
             }
         }
         Self { transfers, steps, counts }
+    }
+
+    pub fn has_ordered_steps(&self) -> bool {
+        self.steps.iter().any(|route| route.debit.is_some())
     }
 
     fn empty_requests(&self) -> Vec<Requests> {
@@ -120,17 +127,29 @@ pub(crate) fn split(entry: &Entry, placement: &Placement) -> (Vec<Requests>, Rou
     let routes = Routes::of(entry, placement);
     let mut messages = routes.empty_requests();
     let (mut of_transfers, mut of_steps) = (routes.transfers.iter(), routes.steps.iter());
+    let has_terms = routes.has_ordered_steps();
+    let ask_for_quote = |message: &mut Requests, transfer, step| {
+        message.debits.push(Debit { transfer, credits_before: message.credits.len() });
+        if has_terms {
+            let legs_before = message.steps.as_ref().map_or(0, |steps| steps.legs.len());
+            message.terms.push(DebitTerms { step, legs_before });
+        }
+    };
     for command in &entry.commands {
         if let Some(&request @ Request { transfer, .. }) = command.request() {
             let &Route { id, credit, debit } = of_transfers.next().expect("it has been routed");
             if let Some(debit) = debit {
-                let Requests { credits, debits, .. } = &mut messages[debit.index()];
-                debits.push(Debit { transfer, credits_before: credits.len() });
+                ask_for_quote(&mut messages[debit.index()], transfer, None);
             }
             messages[id.index()].ids.push(request);
             messages[credit.index()].credits.push(transfer);
         } else if let Some(request) = command.step() {
             let route = of_steps.next().expect("it has been routed");
+            if let Some(debit) = route.debit {
+                let Payment { id, debit: payer, legs, .. } = request.step.payment;
+                let whole = Transfer::unchecked(id, payer, legs.first().credit, legs.total());
+                ask_for_quote(&mut messages[debit.index()], whole, Some(request.step));
+            }
             messages[route.home.index()].steps.get_or_insert_default().keys.push(*request);
             for (place, partition) in (0..).zip(route.legs()) {
                 let steps = messages[partition.index()].steps.get_or_insert_default();

@@ -14,7 +14,7 @@
 //! | 1 | expire | expired |
 //! | 2 to 65 | return | settled, declined |
 //!
-//! Like a transfer, a step is logged in the partition of the account that it debits. A plain transfer
+//! Like a transfer, a step is logged in the partition of the account that it debits, unless it is `ordered`. A plain transfer
 //! counts as step 0, but keeps its own smaller command, messages and records.
 //!
 //! 1. The home votes on a step's key and its basis. Each leg's partition votes on its account.
@@ -37,6 +37,7 @@ use crate::books::expiries::HoldKey;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
 use crate::messages::{CreditVote, Quote, Requests, Verdicts, Votes};
 use crate::passes::debit::{Credits, decide_debit};
+use crate::passes::ordered::{Tally, next_quote};
 use crate::passes::routes::StepRoute;
 use crate::passes::transfers::{Claim, Claimant};
 use crate::{
@@ -201,9 +202,12 @@ impl Books {
         let (payment, mut legs, mut payee) = (&request.step.payment, Credits::Accept, None);
         let home = route.home.index();
         let is_new = *votes[home].steps.as_ref()?.keys.get(counted[home].0)?;
-        let is_new = is_new && !self.mandates.bars(request.origin);
+        let (is_ordered, is_first) = (route.debit.is_some(), request.step.key().number == 0);
+        let is_new = is_new && !self.mandates.bars(request.origin) && (is_first || !is_ordered);
         counted[home].0 += 1;
-        let mut paused = self.is_paused(payment.debit).then_some(PausedSide::Debit);
+        // An ordered step's quote says that instead.
+        let mut paused =
+            (!is_ordered && self.is_paused(payment.debit)).then_some(PausedSide::Debit);
         for voter in route.legs().iter().map(|it| it.index()) {
             let vote = match *votes[voter].steps.as_ref()?.legs.get(counted[voter].1)? {
                 CreditVote::AcceptForPayee(owner) => {
@@ -285,17 +289,30 @@ impl Books {
     /// Decides a step unless that has been done, and passes its outcome on. Returns whether it has one.
     pub(crate) fn decide_step(
         &mut self,
-        Ballot { request, route, payer, is_new, paused, legs, ending }: Ballot,
+        Ballot { request, route, payer, is_new, mut paused, legs, ending }: Ballot,
         is_in_turn: bool,
+        (votes, tally): (&[&Votes], &mut Tally),
         verdicts: &mut [Verdicts],
         events: &mut Vec<Event>,
     ) -> Result<bool, Divergence> {
         let StepRequest { ref step, origin, .. } = *request;
         let may_run = is_new && is_in_turn && !step.ends_a_hold();
-        let outcome = if may_run { self.pay_or_hold(step, payer, legs)? } else { ending };
-        if let Some(StepOutcome::Declined(reason)) = outcome {
-            self.list_decline(step, reason);
-        }
+        let outcome = if let Some((debit, quote)) = next_quote(route.debit, votes, verdicts)? {
+            if quote == Quote::Paused && (is_new || paused.is_some()) {
+                paused = Some(PausedSide::Debit);
+            }
+            let may_run = may_run && paused.is_none();
+            let outcome =
+                may_run.then(|| self.decide_ordered(step, (quote, legs), tally)).flatten();
+            verdicts[debit].debits.push(outcome);
+            outcome.map(|outcome| outcome_of_first(step, outcome))
+        } else {
+            let outcome = if may_run { self.pay_or_hold(step, payer, legs)? } else { ending };
+            if let Some(StepOutcome::Declined(reason)) = outcome {
+                self.list_decline(step, reason);
+            }
+            outcome
+        };
         verdicts[route.home.index()].steps.get_or_insert_default().keys.push(outcome);
         for receiver in route.legs() {
             verdicts[receiver.index()].steps.get_or_insert_default().legs.push(outcome);
@@ -321,10 +338,7 @@ impl Books {
         let (number, request) = (self.accounts.confirm(row, debit), || Intent::Payment(*step));
         let row = number.map(|number| self.accounts.row(number));
         let payer = match row {
-            // Only this pass tests the deadline, so a late retry still gets the first outcome.
-            _ if step.deadline().is_some_and(|deadline| self.time() >= deadline) => {
-                Quote::Decline(DeclineReason::DeadlinePassed)
-            }
+            _ if self.is_late(step) => Quote::Decline(DeclineReason::DeadlinePassed),
             Some(row) => Quote::of(row, self.held(debit), &self.state.suspended),
             None => Quote::Decline(DeclineReason::UnknownAccount),
         };
@@ -349,8 +363,13 @@ impl Books {
         Ok(Some(outcome))
     }
 
+    /// Only the second pass asks this, so a late retry still gets the first outcome.
+    pub(super) fn is_late(&self, step: &PaymentStep) -> bool {
+        step.deadline().is_some_and(|deadline| self.time() >= deadline)
+    }
+
     /// Posts the debits if the step has settled, and otherwise writes the payer's notice if it has one.
-    fn debit_payer(
+    pub(super) fn debit_payer(
         &mut self,
         step: &PaymentStep,
         row: RowNumber,
@@ -453,6 +472,14 @@ impl Books {
     fn store_step(&mut self, decision: StepDecision, origin: Option<CallRef>) {
         let (epoch, offset) = (self.epoch().next(), self.records.push_step(&decision));
         self.state.payments.window.push(RecentStep { decision, origin }, epoch, offset);
+    }
+}
+
+/// The outcome of a pay or a hold whose debit has this one.
+pub(super) fn outcome_of_first(step: &PaymentStep, debit: Outcome) -> StepOutcome {
+    match (step.action, debit) {
+        (StepAction::Hold(..), Outcome::Settled) => StepOutcome::Held,
+        _ => debit.into(),
     }
 }
 

@@ -17,8 +17,8 @@ use std::collections::BTreeMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashSet;
 use model::{
-    AccountId, Amount, Decision, DeclineReason, Outcome, PartitionId, PausedSide, Rules, StepKey,
-    Timestamp, Transfer,
+    AccountId, Amount, Decision, DeclineReason, Outcome, PausedSide, Rules, StepKey, Timestamp,
+    Transfer,
 };
 
 use crate::books::account_table::RowNumber;
@@ -26,7 +26,7 @@ use crate::books::booking::{PostingSource, book};
 use crate::messages::steps::StepVotes;
 use crate::messages::{CreditVote, Quote, Requests, Verdicts, Votes};
 use crate::passes::debit::{decide_debit, post_debit};
-use crate::passes::ordered::Tally;
+use crate::passes::ordered::{Tally, next_quote};
 use crate::passes::routes::Routes;
 use crate::{
     Books, Command, DecisionNotice, Divergence, Entry, Event, Intent, Request, StepRequest,
@@ -82,7 +82,7 @@ impl Books {
         self.vote_on_ids(requests, &mut votes);
         let claims_of_legs = self.vote_on_legs(requests, &credit_rows.legs, &mut votes)?;
         self.vote_on_credits(requests, &credit_rows.transfers, claims_of_legs, &mut votes);
-        self.quote(entry, requests, &mut votes);
+        self.quote(entry, requests, &mut votes)?;
         for ((sender, requests), votes) in self.placement().all().zip(requests).zip(&mut votes) {
             if let Some(asked) = &requests.steps {
                 let votes = votes.steps.get_or_insert_default();
@@ -211,12 +211,13 @@ impl Books {
         let mut steps =
             self.end_holds(entry, (&routes.steps, &payers), votes, &mut verdicts)?.into_iter();
         let mut rows = self.find_debits(entry).into_iter();
+        let keeps_places = routes.has_ordered_steps()
+            || !routes.steps.is_empty()
+                && self.rules() >= Rules::V5
+                && entry.commands.iter().any(|it| matches!(it, Command::Chained(_)));
         let (mut routes, mut tally, time) =
             (routes.transfers.iter(), Tally::of(entry), self.time());
         let (mut previous_is_decided, mut positions, mut opened) = (true, 0, BTreeMap::new());
-        let keeps_places = !steps.as_slice().is_empty()
-            && self.rules() >= Rules::V5
-            && entry.commands.iter().any(|it| matches!(it, Command::Chained(_)));
         for command in &entry.commands {
             let is_chained = command.is_chained();
             let is_in_turn = previous_is_decided || !is_chained;
@@ -225,8 +226,13 @@ impl Books {
                     if keeps_places {
                         ballot.note_places(&mut verdicts);
                     }
-                    previous_is_decided =
-                        self.decide_step(ballot, is_in_turn, &mut verdicts, events)?;
+                    previous_is_decided = self.decide_step(
+                        ballot,
+                        is_in_turn,
+                        (votes, &mut tally),
+                        &mut verdicts,
+                        events,
+                    )?;
                 } else if let Command::Position(origin, _) = *command {
                     events.push(self.sum_position(origin, positions, votes)?);
                     positions += 1;
@@ -241,11 +247,7 @@ impl Books {
             let is_new = votes[id].ids.get(verdicts[id].ids.len());
             let credit_vote = votes[credit].credits.get(verdicts[credit].credits.len());
             let (&is_new, &credit_vote) = is_new.zip(credit_vote).ok_or(Divergence::Message)?;
-            let quote = |debit: PartitionId| {
-                let quote = votes[debit.index()].quotes.get(verdicts[debit.index()].debits.len());
-                quote.map(|&quote| (debit.index(), quote)).ok_or(Divergence::Message)
-            };
-            let quoted = route.debit.map(quote).transpose()?;
+            let quoted = next_quote(route.debit, votes, &verdicts)?;
 
             let is_due = is_new && is_in_turn && !self.mandates.bars(origin);
             let paused = self.paused_side(&transfer, quoted.map(|(_, quote)| quote), credit_vote);
@@ -254,8 +256,9 @@ impl Books {
                 self.mark_if_operators(origin, || transfer.into(), &mut verdicts);
             }
             let outcome = if let Some((debit, quote)) = quoted {
-                let ballot = (quote, credit_vote);
-                let outcome = may_run.then(|| self.decide_ordered(transfer, ballot, &mut tally));
+                let ballot = (quote, credit_vote.into());
+                let outcome =
+                    may_run.then(|| self.decide_ordered(&transfer.into(), ballot, &mut tally));
                 verdicts[debit].debits.push(outcome.flatten());
                 outcome.flatten()
             } else {
@@ -361,13 +364,11 @@ impl Books {
                 credits_before = &booking.credits_before;
             }
             // An ordered debit may spend a credit that comes before it.
-            let mut debits = requests.debits.iter().zip(&verdicts.debits).peekable();
+            let mut debits = requests.debits.iter().enumerate().peekable();
             let credits = requests.credits.iter().zip(&mut rows).zip(&verdicts.credits);
             for (place, ((&transfer, row), &is_settled)) in credits.enumerate() {
-                while let Some((debit, &outcome)) =
-                    debits.next_if(|it| it.0.credits_before <= place)
-                {
-                    self.finish_debit(debit.transfer, outcome)?;
+                while let Some((debit, _)) = debits.next_if(|it| it.1.credits_before <= place) {
+                    self.finish_debit(debit, (requests, verdicts), (leg_rows, &mut legs_done))?;
                 }
                 while credits_before.get(legs_done).is_some_and(|&it| it <= place) {
                     self.finish_leg(requests, verdicts, leg_rows, legs_done)?;
@@ -377,7 +378,9 @@ impl Books {
                     self.credit(transfer, row).ok_or(Divergence::Message)?;
                 }
             }
-            debits.try_for_each(|(debit, &outcome)| self.finish_debit(debit.transfer, outcome))?;
+            for (debit, _) in debits {
+                self.finish_debit(debit, (requests, verdicts), (leg_rows, &mut legs_done))?;
+            }
             for (request, &outcome) in requests.ids.iter().zip(&verdicts.ids) {
                 outcome.into_iter().for_each(|outcome| self.store_decision(request, outcome));
             }

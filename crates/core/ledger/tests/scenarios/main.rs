@@ -11,6 +11,7 @@ mod malformed;
 mod members;
 mod old_records;
 mod ordered;
+mod ordered_payments;
 mod oversight;
 mod pause;
 mod payments;

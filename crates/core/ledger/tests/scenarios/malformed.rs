@@ -71,7 +71,19 @@ fn bank_busy_with_payments() -> Bank {
     bank
 }
 
-const BUSY_BANKS: [fn() -> Bank; 2] = [bank_busy_with_transfers, bank_busy_with_payments];
+/// Likewise, with an ordered batch of every kind of row.
+fn bank_busy_with_ordered_payments() -> Bank {
+    let mut bank = Bank::with_payments(&[(50, 0), (0, 0), (5, 5)]);
+    let plain = [transfer(2, 2, 3, 4), transfer(5, 3, 1, 1)].map(Into::into);
+    let (fee, unfunded) = (pay(1, 1, &[(2, 9), (3, 1)]), pay(4, 2, &[(1, 6)]));
+    bank.queue_batch(2, &[fee, plain[0], hold(3, 3, &[(1, 12)]), unfunded, plain[1]]);
+    bank.commit_epoch();
+    bank.commit_epoch();
+    bank
+}
+
+const BUSY_BANKS: [fn() -> Bank; 3] =
+    [bank_busy_with_transfers, bank_busy_with_payments, bank_busy_with_ordered_payments];
 
 #[test]
 fn a_corrupt_message_causes_no_panic_and_stops_a_replica_before_its_epoch_is_stable() {
@@ -79,7 +91,11 @@ fn a_corrupt_message_causes_no_panic_and_stops_a_replica_before_its_epoch_is_sta
         let mut messages = Vec::new();
         let record = |hop, message: PassMessage| {
             // The first byte gives the phase. A message of another phase is simply ignored.
-            let phase = |message: &PassMessage| postcard::to_stdvec(message).unwrap()[0] % 3;
+            let phase = |message: &PassMessage| match postcard::to_stdvec(message).unwrap()[0] {
+                9 => 2,
+                10 => 0,
+                kind => kind % 3,
+            };
             let same_phase =
                 corrupted(&message).into_iter().filter(|it| phase(it) == phase(&message));
             messages.extend(same_phase.map(|corrupted| (hop, corrupted)));

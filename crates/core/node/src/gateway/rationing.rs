@@ -71,7 +71,9 @@ impl Growth {
             Command::Transfer(_)
             | Command::Chained(_)
             | Command::Ordered(_)
-            | Command::ChainedOrdered(_) => Self::Unbounded,
+            | Command::ChainedOrdered(_)
+            | Command::OrderedStep(_)
+            | Command::ChainedOrderedStep(_) => Self::Unbounded,
             // The hold would otherwise expire while its post was refused.
             Command::Step(it) | Command::ChainedStep(it) if it.step.ends_a_hold() => Self::Bounded,
             Command::Step(_) | Command::ChainedStep(_) => Self::Unbounded,

@@ -3,8 +3,7 @@
 //! The module `independent` runs a batch that is not ordered.
 //!
 //! An ordered batch has the same result as if its transfers ran one after another.
-//! Its successive debits of one account form a [`Chain`], which the node decides in one round. So
-//! do its successive plain transfers, whichever accounts they debit.
+//! Up to a repeated ID they form a [`Chain`], which the node decides in one round, whichever accounts they debit.
 //!
 //! Invariant: in an ordered batch, a transfer starts only after every earlier transfer has a final
 //! answer, or is before it in the same chain. That holds even if the two share no account, because
@@ -241,9 +240,7 @@ impl Schedule {
     fn steps_that_join(&self, step: usize) -> usize {
         let mut ids = HashSet::new();
         let fits = |&step: &usize| {
-            let mut plain =
-                self.steps[step].transfers.iter().map(|&it| self.transfers[it].as_transfer());
-            plain.all(|transfer| transfer.is_some_and(|it| ids.insert(it.id)))
+            self.steps[step].transfers.iter().all(|&it| ids.insert(self.transfers[it].payment.id))
         };
         self.steps_from(step).take(1 + self.joined_max).take_while(fits).skip(1).count()
     }

@@ -5,6 +5,7 @@
 //! must finish every epoch alike, and as the `naive` ledger does.
 
 mod naive;
+mod ordered;
 mod pause;
 mod recovery;
 mod reference;
@@ -444,7 +445,10 @@ fn for_each_seed(run: impl Fn(u64) -> Cluster) -> BTreeSet<String> {
 #[test]
 fn p2_p3_p4_p6_every_replica_answers_as_a_naive_ledger_does() {
     let seen = for_each_seed(|seed| {
-        let mut cluster = Cluster::run(seed, Traffic { is_hostile: false, has_payments: false });
+        let mut cluster = Cluster::run(
+            seed,
+            Traffic { is_hostile: false, has_payments: false, has_batches: false },
+        );
         cluster.check_double_entry();
         cluster.compare_with_naive_ledger();
         cluster.check_standby();
@@ -482,7 +486,10 @@ fn p2_p3_p4_p6_every_replica_answers_as_a_naive_ledger_does() {
 #[test]
 fn no_command_makes_a_replica_panic_diverge_or_create_money() {
     for_each_seed(|seed| {
-        let mut cluster = Cluster::run(seed, Traffic { is_hostile: true, has_payments: false });
+        let mut cluster = Cluster::run(
+            seed,
+            Traffic { is_hostile: true, has_payments: false, has_batches: false },
+        );
         cluster.check_double_entry();
         cluster.check_standby();
         cluster
@@ -492,7 +499,10 @@ fn no_command_makes_a_replica_panic_diverge_or_create_money() {
 #[test]
 fn p8_to_p13_every_replica_decides_payments_as_a_naive_ledger_does_also_after_a_recovery() {
     let seen = for_each_seed(|seed| {
-        let mut cluster = Cluster::run(seed, Traffic { is_hostile: false, has_payments: true });
+        let mut cluster = Cluster::run(
+            seed,
+            Traffic { is_hostile: false, has_payments: true, has_batches: false },
+        );
         cluster.check_double_entry();
         cluster.compare_with_naive_ledger();
         cluster.verify();
@@ -530,7 +540,10 @@ fn p8_to_p13_every_replica_decides_payments_as_a_naive_ledger_does_also_after_a_
 #[test]
 fn no_step_makes_a_replica_panic_diverge_or_create_money() {
     for_each_seed(|seed| {
-        let cluster = Cluster::run(seed, Traffic { is_hostile: true, has_payments: true });
+        let cluster = Cluster::run(
+            seed,
+            Traffic { is_hostile: true, has_payments: true, has_batches: false },
+        );
         cluster.check_double_entry();
         cluster
     });

@@ -26,6 +26,8 @@ const EPOCHS_BETWEEN_SWITCHES: u64 = 20;
 pub struct Career(&'static [Rules]);
 
 impl Career {
+    pub const NEWEST: Self = Self(&[Rules::NEWEST]);
+
     pub fn switch(self, place: usize) -> Command {
         let rules = self.0[place.min(self.0.len() - 1)];
         Command::Upgrade(
@@ -149,7 +151,11 @@ fn released_rules_answer_and_archive_as_they_did() {
     for career in careers {
         let name: String = career.0.iter().map(Rules::to_string).collect();
         for seed in 0..SEEDS {
-            let traffic = Traffic { is_hostile: seed % 4 == 3, has_payments: seed % 6 != 5 };
+            let traffic = Traffic {
+                is_hostile: seed % 4 == 3,
+                has_payments: seed % 6 != 5,
+                has_batches: false,
+            };
             let cluster = Cluster::run_under(seed, traffic, Some(career));
             let rules = cluster.groups[0].nodes[0].replica.partition().rules();
             let [answers, archive] = cluster.digests();

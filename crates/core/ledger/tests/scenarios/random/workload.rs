@@ -29,6 +29,8 @@ pub struct Traffic {
     /// Whether it also has commands that no gateway would make, which are sent to any log.
     pub is_hostile: bool,
     pub has_payments: bool,
+    /// Whether some chains are ordered batches, which debit several accounts.
+    pub has_batches: bool,
 }
 
 pub struct Workload {
@@ -81,6 +83,7 @@ impl Workload {
                 let id = TransferId(self.rng.random_range(0..self.calls).into());
                 (admin, vec![Command::AdminOp(origin, AdminOp::new(id, self.action()).into())])
             }
+            10..25 if self.traffic.has_batches => return self.ordered_batch(origin, home),
             10..40 => return self.transfers(origin, home),
             40..42 => (admin, vec![switch()]),
             42..48 => (own, vec![Command::Expire(self.pick([0, 1, 2, 255]))]),
@@ -128,7 +131,25 @@ impl Workload {
                 (self.placement.of_account(debit), commands)
             }
         };
+        if self.traffic.has_batches && self.traffic.is_hostile && self.rng.random_ratio(1, 4) {
+            return (partition, commands.into_iter().map(Command::into_ordered).collect());
+        }
         (self.misdirect(partition), commands)
+    }
+
+    /// Joins several chains, in the log of the first.
+    fn ordered_batch<'a>(
+        &mut self,
+        origin: CallRef,
+        home: impl Fn(TransferId) -> &'a Replica,
+    ) -> (PartitionId, Vec<Command>) {
+        let (log, mut commands) = self.transfers(origin, &home);
+        for _ in 0..self.pick([1, 2, 4]) {
+            let later = self.transfers(origin, &home).1.into_iter();
+            commands
+                .extend(later.filter_map(|it| Some(it.payment()?.widened().into_command(true))));
+        }
+        (log, commands.into_iter().map(Command::into_ordered).collect())
     }
 
     fn transfers<'a>(

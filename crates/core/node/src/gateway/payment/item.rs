@@ -86,12 +86,7 @@ impl Item {
         let command = match self.asked {
             Asked::Transfer(transfer) => {
                 let plain = ledger::Request { transfer, origin, absent_below };
-                match (is_mixed, is_chained) {
-                    (true, true) => Command::ChainedOrdered(plain),
-                    (true, false) => Command::Ordered(plain),
-                    (false, true) => Command::Chained(plain),
-                    (false, false) => Command::Transfer(plain),
-                }
+                if is_chained { Command::Chained(plain) } else { Command::Transfer(plain) }
             }
             Asked::Begin(ref step) => {
                 let request = StepRequest { step: **step, origin, absent_below, basis: None };
@@ -99,6 +94,7 @@ impl Item {
             }
             Asked::FollowUp(..) => return None,
         };
+        let command = if is_mixed { command.into_ordered() } else { command };
         let check = self.check.absent_below(absent_below)
             + CheckValue::of_order(&command)
             + CheckValue::of_origin(&command);

@@ -2,6 +2,7 @@
 //! messages or dedup window, and it uses none of the product's arithmetic.
 
 mod members;
+mod ordered;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +11,7 @@ use meridian_ledger::AccountStatus::{Blocked, Closed, Open, Suspended};
 use meridian_ledger::DeclineReason::{AccountBlocked, AccountClosed, UnknownAccount};
 use meridian_ledger::{
     Account, AccountId, AdminAction, AdminOp, AdminOpId, AuditAction, AuditLog, Balance, Change,
-    Command, Confirmation, DeclineReason, Epoch, Event, Leg, MemberId, MemberTotals, Opening,
+    Command, Confirmation, DeclineReason, Epoch, Event, MemberId, MemberTotals, Opening,
     OpeningResult, OwnOpening, PartitionId, Placement, Refusal, Rules, StepDecision, StepKey,
     Timestamp,
 };
@@ -40,12 +41,17 @@ pub struct NaiveLedger {
     /// Each member's declines since the switch.
     pub declines: BTreeMap<MemberId, BTreeSet<StepKey>>,
     totals: BTreeMap<MemberId, MemberTotals>,
-    /// What this epoch has debited, and will credit at its end.
-    credits: Vec<Leg>,
+    /// What this epoch has decided, and will book at its end.
+    deferred: Vec<Deferred>,
     pub decisions: BTreeMap<StepKey, StepDecision>,
     operations: Vec<(AdminOpId, Done)>,
     /// The rules that have come into play.
     pub seen: BTreeSet<String>,
+}
+
+enum Deferred {
+    Posting(AccountId, i128),
+    Hold(StepDecision),
 }
 
 /// What came of an admin operation.
@@ -62,7 +68,7 @@ fn balance(account: &Account) -> i128 {
 impl NaiveLedger {
     pub fn new(placement: Placement, hold_slots: usize) -> Self {
         let (accounts, openings, suspended, decisions, operations, seen) = Default::default();
-        let (time, switched, holds, credits, quotas, granted, revisions, declines, totals) =
+        let (time, switched, holds, deferred, quotas, granted, revisions, declines, totals) =
             Default::default();
         Self {
             placement,
@@ -80,7 +86,7 @@ impl NaiveLedger {
             revisions,
             declines,
             totals,
-            credits,
+            deferred,
             decisions,
             operations,
             seen,

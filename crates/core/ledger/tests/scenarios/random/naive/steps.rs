@@ -11,7 +11,8 @@ use meridian_ledger::{
     Outcome, PausedSide, PaymentStep, Request, StepDecision, StepKey, StepOutcome, StepRequest,
 };
 
-use super::{BALANCE_MAX, NaiveLedger, balance};
+use super::ordered::is_ordered;
+use super::{BALANCE_MAX, Deferred, NaiveLedger, balance};
 
 /// What a partition remembers without its archive when an epoch begins.
 pub struct Memory {
@@ -23,7 +24,7 @@ pub struct Memory {
 }
 
 /// An outcome, or the reason why the request stays undecided.
-type Verdict = Result<StepOutcome, &'static str>;
+pub(super) type Verdict = Result<StepOutcome, &'static str>;
 
 const PAUSED_DEBIT: &str = "paused debit";
 const PAUSED_CREDIT: &str = "paused credit";
@@ -36,7 +37,7 @@ fn sum(step: &PaymentStep, counts: impl Fn(&&Leg) -> bool) -> i128 {
     step.payment.legs.as_slice().iter().filter(counts).map(|it| i128::from(it.amount.get())).sum()
 }
 
-fn total(step: &PaymentStep) -> i128 {
+pub(super) fn total(step: &PaymentStep) -> i128 {
     sum(step, |_| true)
 }
 
@@ -45,7 +46,7 @@ fn expires(hold: &StepDecision) -> u64 {
     (hold.time.0 + u64::from(seconds.get()) * 1000).min(deadline.get().map_or(u64::MAX, |it| it.0))
 }
 
-fn name(step: &PaymentStep) -> &'static str {
+pub(super) fn name(step: &PaymentStep) -> &'static str {
     match step.action {
         Pay(_) if step.as_transfer().is_some() => "",
         Pay(_) => "pay: ",
@@ -93,6 +94,8 @@ impl NaiveLedger {
             votes[*number] = may_run.map(|()| self.credits_fit(&steps, place));
         }
 
+        let mut batches = self.begin_batches(logs);
+
         for (partition, commands) in self.placement.all().zip(logs) {
             let most =
                 |it: &Command| if let Command::Expire(most) = it { usize::from(*most) } else { 0 };
@@ -111,12 +114,17 @@ impl NaiveLedger {
         let mut answers = vec![Vec::new(); logs.len()];
         for &((log, _, number), command, StepRequest { step, origin, .. }) in &requests {
             let answers: &mut Vec<_> = &mut answers[log];
-            let is_chained = matches!(command, Command::Chained(_) | Command::ChainedStep(_));
+            let is_chained = matches!(command, Command::Chained(_) | Command::ChainedStep(_))
+                || matches!(command, Command::ChainedOrdered(_) | Command::ChainedOrderedStep(_));
             let is_broken = is_chained
                 && matches!(answers.last(), Some(Event::Undecided(..) | Event::Paused(..)));
             let verdict = endings[number].unwrap_or_else(|| {
                 let fit = votes[number]?;
-                if is_broken { Err("broken chain") } else { self.draw(step, fit) }
+                match (is_broken, is_ordered(command)) {
+                    (true, _) => Err("broken chain"),
+                    (false, true) => self.draw_in_order(step, fit, &mut batches[log]),
+                    (false, false) => self.draw(step, fit),
+                }
             });
             self.seen.extend(verdict.err().map(|why| format!("{}{why}", name(&step))));
             answers.push(match (verdict, command.payment()) {
@@ -146,8 +154,16 @@ impl NaiveLedger {
                 }
             });
         }
-        for Leg { credit, amount } in std::mem::take(&mut self.credits) {
-            self.post(credit, amount.get().into(), false);
+        for deferred in std::mem::take(&mut self.deferred) {
+            match deferred {
+                Deferred::Posting(account, change) => self.post(account, change, false),
+                Deferred::Hold(hold) => {
+                    let payer = hold.step.payment.debit;
+                    assert!(!self.is_out_of_slots(payer, 0));
+                    self.holds.push(hold);
+                    assert!(self.available(&self.accounts[&payer]) >= 0, "P3: {hold:?}");
+                }
+            }
         }
         answers
     }
@@ -252,7 +268,7 @@ impl NaiveLedger {
 
     fn draw(&mut self, step: PaymentStep, fit: Result<bool, DeclineReason>) -> Verdict {
         let outcome = match (self.debit_fits(&step).and(fit), step.action) {
-            (Ok(true), Hold(..)) if self.is_out_of_slots(step.payment.debit) => {
+            (Ok(true), Hold(..)) if self.is_out_of_slots(step.payment.debit, 0) => {
                 Declined(TooManyHolds)
             }
             (Ok(true), Hold(..)) => Held,
@@ -263,26 +279,48 @@ impl NaiveLedger {
         Ok(self.conclude(step, outcome))
     }
 
-    fn debit_fits(&self, step: &PaymentStep) -> Result<(), DeclineReason> {
-        if let Pay(deadline) | Hold(deadline, _) = step.action
-            && deadline.get().is_some_and(|it| it <= self.time)
-        {
-            return Err(DeadlinePassed);
+    pub(super) fn check_deadline(&self, step: &PaymentStep) -> Result<(), DeclineReason> {
+        match step.action {
+            Pay(deadline) | Hold(deadline, _)
+                if deadline.get().is_some_and(|it| it <= self.time) =>
+            {
+                Err(DeadlinePassed)
+            }
+            _ => Ok(()),
         }
+    }
+
+    fn debit_fits(&self, step: &PaymentStep) -> Result<(), DeclineReason> {
+        self.check_deadline(step)?;
         let account = self.usable(step.payment.debit)?;
         if total(step) <= self.available(&account) { Ok(()) } else { Err(InsufficientFunds) }
     }
 
-    fn is_out_of_slots(&self, payer: AccountId) -> bool {
+    /// It supposes that the payer's member has opened so many more holds.
+    pub(super) fn is_out_of_slots(&self, payer: AccountId, more: usize) -> bool {
         let debits = self.holds.iter().map(|it| it.step.payment.debit);
         let here =
             debits.filter(|&it| self.placement.of_account(it) == self.placement.of_account(payer));
         let own =
             here.clone().filter(|it| self.accounts[it].member == self.accounts[&payer].member);
-        own.count() >= self.hold_slots - here.count()
+        own.count() + more + here.count() + more >= self.hold_slots
     }
 
     fn conclude(&mut self, step: PaymentStep, outcome: StepOutcome) -> StepOutcome {
+        let decision = self.record(step, outcome);
+        if outcome == Held {
+            self.holds.push(decision);
+        } else if outcome == Settled {
+            for &Leg { credit, amount } in step.payment.legs.as_slice() {
+                self.post(step.payment.debit, -i128::from(amount.get()), false);
+                self.deferred.push(Deferred::Posting(credit, amount.get().into()));
+            }
+        }
+        outcome
+    }
+
+    /// Does everything but move or hold the money.
+    pub(super) fn record(&mut self, step: PaymentStep, outcome: StepOutcome) -> StepDecision {
         let decision = StepDecision { step, outcome, time: self.time };
         self.seen.insert(format!("{}{outcome:?}", name(&step)));
         if self.accounts.keys().any(|&id| self.is_paused(id)) {
@@ -292,19 +330,12 @@ impl NaiveLedger {
         if step.key().number == 1 {
             self.holds.retain(|it| it.step.payment.id != step.payment.id);
         }
-        if outcome == Held {
-            self.holds.push(decision);
-        } else if outcome == Settled {
-            for &leg in step.payment.legs.as_slice() {
-                self.post(step.payment.debit, -i128::from(leg.amount.get()), false);
-                self.credits.push(leg);
-            }
-        } else if let (Declined(_), Some(payer)) = (outcome, self.accounts.get(&step.payment.debit))
+        if let (Declined(_), Some(payer)) = (outcome, self.accounts.get(&step.payment.debit))
             && self.switched.is_some()
         {
             self.declines.entry(payer.member).or_default().insert(step.key());
         }
-        outcome
+        decision
     }
 
     /// Judges the later steps by the promises alone, whatever their gateways copied into them.
