@@ -247,7 +247,13 @@ def test_only_a_stored_outcome_is_a_rejection_and_a_replay_outlives_the_director
         assert b"body_too_large" in connection.recv(4096)
     for headers in ({"Origin": "https://example.invalid"}, {"Host": "example.invalid"}):
         assert payer.once("GET", "/iso/inbox", None, headers)[0] == 403
-    for path in ("inbox?after=x", "inbox?wait=-1", "inbox?cursor=", "statements/x", "statements/12?cursor=1"):
+    for path in (
+        "inbox?after=x",
+        "inbox?wait=-1",
+        "inbox?cursor=",
+        "statements/%FF",
+        "statements/12?cursor=1",
+    ):
         status, text, _ = payer.once("GET", f"/iso/{path}")
         assert (status, json.loads(text)["reason"][:8]) == (400, "invalid_"), path
 

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{FromRequestParts, Path};
+use axum::http::request::Parts;
 use axum::http::{StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
@@ -152,6 +154,20 @@ pub fn query_of<T: DeserializeOwned>(uri: &Uri) -> Result<T, Problem> {
             format!("the query is not valid: {:.200}", error.to_string()),
         )
     })
+}
+
+/// The variable parts of a request's path. Unlike [`Path`], it refuses with JSON.
+pub struct Segments<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Segments<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
+        match Path::from_request_parts(parts, state).await {
+            Ok(Path(segments)) => Ok(Self(segments)),
+            Err(error) => Err(Problem::invalid("invalid_path", error.body_text()).into()),
+        }
+    }
 }
 
 impl IntoResponse for Failure {

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Path, Request, State};
+use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::middleware::{Next, from_fn_with_state};
@@ -14,16 +14,18 @@ use axum::{Json, Router};
 use config::{LEDGER_HEADER, LedgerChanged};
 use serde::Deserialize;
 use serde_json::json;
+use tokio::time::timeout;
 use uuid::Uuid;
 use wire::{Class, Problem, text};
 
 use super::Gateway;
 use super::inbox::Page;
-use crate::http::{Failure, message_in, query_of, retry};
+use crate::http::{Failure, Segments, message_in, query_of, retry};
 use crate::read::{Content, Message};
 use crate::write::Written;
 
 const WAIT_SECONDS_MAX: u64 = 60;
+const READY_WITHIN: Duration = Duration::from_secs(2);
 /// The header with the cursor of a statement's next page.
 const NEXT_HEADER: &str = "meridian-next";
 
@@ -131,7 +133,7 @@ struct StatementQuery {
 
 async fn statement(
     State(gateway): State<Arc<Gateway>>,
-    Path(account): Path<String>,
+    Segments(account): Segments<String>,
     uri: Uri,
 ) -> Result<Response, Failure> {
     let StatementQuery { cutoff, cursor } = query_of(&uri)?;
@@ -148,7 +150,8 @@ async fn readiness(State(gateway): State<Arc<Gateway>>) -> Result<Response, Fail
     if !relays.values().any(|is_up| is_up == true) {
         return Err(retry("no_relay", "no relay serves; see the gateway's log").into());
     }
-    gateway.client.balance(gateway.reject_account).await?;
+    let read = timeout(READY_WITHIN, gateway.client.balance(gateway.reject_account)).await;
+    read.map_err(|_| retry("unavailable", "the ledger does not answer"))??;
     Ok(Json(json!({ "member": gateway.member, "relays": relays })).into_response())
 }
 

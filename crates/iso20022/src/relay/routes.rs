@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Path, Request, State};
+use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
@@ -19,7 +19,7 @@ use super::protocol::{CATCHING_UP, Envelope, Listing, Position};
 use super::revocations::Revocations;
 use super::store::{Put, Store};
 use super::{LISTED_MAX, unix_seconds};
-use crate::http::{Failure, message_in, query_of, retry};
+use crate::http::{Failure, Segments, message_in, query_of, retry};
 use crate::shares::Shares;
 
 const KEY_LEN_MAX: usize = 64;
@@ -103,7 +103,7 @@ struct After {
 async fn store(
     State(relay): State<Arc<Relay>>,
     Extension(caller): Extension<Caller>,
-    Path(key): Path<String>,
+    Segments(key): Segments<String>,
     request: Request,
 ) -> Result<StatusCode, Failure> {
     let sender = caller.member().ok_or_else(|| forbidden("a member"))?;
@@ -132,7 +132,7 @@ async fn store(
 async fn fetch(
     State(relay): State<Arc<Relay>>,
     Extension(caller): Extension<Caller>,
-    Path((sender, key)): Path<(String, String)>,
+    Segments((sender, key)): Segments<(String, String)>,
 ) -> Result<Vec<u8>, Failure> {
     let sender = text::member(&sender)?;
     // Until then, this relay's disk may be empty or old.
