@@ -20,7 +20,7 @@ pub use self::text::decode;
 
 /// The parser compares an element's attributes in pairs, and copies the namespaces that are in scope.
 const ATTRIBUTES_MAX: u32 = 64;
-const NAMESPACES_MAX: u32 = 16_384;
+const NAMESPACES_MAX: u32 = 4_096;
 const QUOTED_CHARS_MAX: usize = 80;
 /// What comes before a message's type in its namespace.
 const NAMESPACES: [&str; 2] = ["urn:iso:std:iso:20022:tech:xsd:", "urn:swift:xsd:"];
