@@ -158,6 +158,15 @@ class House:
         response = connection.getresponse()
         return response.status, response.read()
 
+    def own_gateway(self):
+        """The command with which member 7 runs a gateway by itself, in the lab's folder."""
+        lab, (ca, cert, key) = self.lab, self.lab.files(7)
+        connect = ["connect", "--ca", ca, "--cert", cert, "--key", key, "--to", lab.folder / "bank.json"]
+        subprocess.run([lab.program, *connect, *lab.addresses("a"), *lab.addresses("b")], check=True)
+        options = "--cluster bank.json --directory iso20022/banks.csv --currency EUR --decimals 2"
+        options += f" --reject-account {self.settings['reject_account']} --relay {self.settings['relays'][0]}"
+        return [lab.program, "iso20022", "gateway", *options.split()]
+
     def hold_without_gateway(self, payment, message, amount=1250):
         terms = ["--id", payment.id, "--debit", 12, "--credit", 34, "--amount", amount, "--hold-seconds", 600]
         self.lab.operate("transfer", "--member", 7, *terms, "--reference", "0" * 8 + digest(message, 27))
@@ -386,20 +395,7 @@ def test_beyond_loopback_a_gateway_demands_the_banks_own_certificates(house):
     lab, folder = house.lab, house.lab.folder
     host, port = house.payer.addresses[0].split(":")
     lab.run("kill", "gateways")
-    ca, cert, key = lab.files(7)
-    connect = ["connect", "--ca", ca, "--cert", cert, "--key", key, "--to", folder / "bank.json"]
-    subprocess.run([lab.program, *connect, *lab.addresses("a"), *lab.addresses("b")], check=True)
-    gateway = [
-        lab.program,
-        "iso20022",
-        "gateway",
-        "--cluster",
-        "bank.json",
-        "--directory",
-        "iso20022/banks.csv",
-    ]
-    gateway += ["--currency", "EUR", "--decimals", "2", "--reject-account", house.settings["reject_account"]]
-    gateway += ["--relay", house.settings["relays"][0]]
+    gateway, (ca, cert, key) = house.own_gateway(), lab.files(7)
 
     def openssl(name, *more):
         new = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", f"/CN={name}"]
@@ -484,8 +480,16 @@ def test_a_hub_is_told_when_the_ledger_has_changed(house):
     lab.operate("backup", "take", "--to", lab.folder / "backups")
     house.settle(lost)
     assert payer.ending(lost) == "ACSC"
-    lab.run("restore", "--from", lab.folder / "backups")
-    new = lab.cluster["id"]
+    # The lab restarts its gateways with the new cluster file. A bank's own goes on with the old one.
+    address = "127.0.202.1:" + payer.addresses[0].split(":")[1]
+    with subprocess.Popen([*house.own_gateway(), "--listen", address], cwd=lab.folder) as process:
+        try:
+            lab.run("restore", "--from", lab.folder / "backups")
+            new, stale = lab.cluster["id"], Bank([address])
+            assert stale.send(lost.message("pacs.008")) == "412 ledger_changed"
+            assert stale.call("GET", "/iso/inbox")[2]["Meridian-Ledger"] == new
+        finally:
+            process.kill()
     status, text, headers = payer.call(
         "POST", "/iso/messages", lost.message("pacs.008"), {"Meridian-Ledger": old}
     )
