@@ -29,4 +29,39 @@ The hold's reference has the message's digest. No node has changed. [The manual]
 - **A relay's certificate is no `Identity`.** Nodes need not know of it, and it is not valid for clients' authentication. The price is that it cannot be revoked, as a node's cannot towards members.
 - **A statement's pages run from the newest,** because the ledger's do. The other order would need the whole period to be read before page 1.
 
+## What it adds to a payment's time
+
+**At 2,000 payments a second through one gateway, the payer hears "held" 2.8 ms later, and "settled" 5.5 ms later,** at the median.
+[The script](../experiments/iso20022-times/README.md) ran once on an idle 32-core EPYC, at `ef954a39`, with ten seconds and a new lab for each row. Messages had 1,375 bytes, and every answer was checked.
+The hubs used HTTP/1.1, and all payments were between two accounts. A lab delays only the link between its nodes, so a real far relay adds its round trip to the first column.
+
+| p50 and p99 in ms, until | The payer is told "held" | The payee has it | The payee is told "settled" | The payer is | CPU per payment in µs: payer's gateway, payee's, near relay, far |
+|---|---|---|---|---|---|
+| The Rust client alone, 2,000/s | 6.4, 8.8 | 14.7, 19.7 | 20.4, 26.0 | 28.8, 35.9 | |
+| **Gateways, 2,000/s** | **9.2, 15.2** | 19.5, 27.0 | 25.7, 33.7 | **34.3, 43.7** | 643, 393, 595, 426 |
+| The same, with the relays in memory | 8.5, 11.7 | 18.9, 25.1 | 25.1, 32.2 | 33.8, 42.7 | 665, 393, 571, 394 |
+| The same, with one core for each process | 11.9, 21.4 | 22.7, 33.5 | 29.3, 41.3 | 39.3, 53.0 | 430, 237, 358, 282 |
+| Gateways, 5,000/s | 10.8, 40.7 | 26.1, 91.2 | 34.1, 121.8 | 44.1, 134.1 | 403, 279, 395, 244 |
+| Gateways, 10,000/s, of which 9,641 were carried | 42.7, 300 | 184, 351 | 198, 364 | 212, 379 | 264, 215, 314, 137 |
+
+The least that this design can add is one fsync and two round trips to a relay, which is about 1 ms there. The disk accounts for 0.7 of the 2.8 ms. The other 2.1 were not split up.
+CPU time per payment halves as the rate rises, and falls by 33 to 40% on one core, so much of it probably goes into waking threads. A profile was flat: no function had over 6%.
+One core for each process costs 5 ms, so they keep up to four threads. One gateway carries nearly five times the 2,000 that were wanted, so tuning stopped there.
+
+Asking for the hold while the relays write would hide the first wait. It was not built: a relay's failure would then reject the payment with `FF10`, where it now gets a 503 and is sent again.
+
+On a busy machine, a relay with an empty disk copied 60,000 messages in 4.5 s. Each took 2,118 bytes of the database, and the write-ahead log stayed under 5 MB. A database larger than memory was not measured.
+
+## What was checked
+- **Faults.** `iso20022 bench --mixed` ran for 30 s while gateways were killed and frozen, a relay was wiped and frozen, and a site was killed with its relay. There was no violation in 30,000 payments at 1,000/s, nor in 60,000 at 2,000/s.
+  The second run had 63 `FF10`. Its site was killed a second after the other relay had started with an empty disk, which is the likely cause. Its inboxes were up to 5 s behind, on ten busy cores. CI runs the same test at 100/s.
+- **The tests.** Fifteen planted bugs were each caught, among them a return's ID that differed between gateways, lost postings in the inbox, and each check of a message against its hold.
+- **Forms.** Nine public Fedwire and RTP samples got the right answers, with their IDs made to match where they had to follow each other. All output of the tests validates against ISO's schemas, by `testing/check_iso20022.sh`.
+- **Not checked:** a power loss under a relay. A trace shows the fsync before the answer, and the rest is SQLite's.
+
+## First tries that were wrong
+- A relay with an empty disk said that a message did not exist. It now says `catching_up`, and `/v1/status` tells an operator when it has been refilled.
+- A gateway waited a second for each missing message while any relay was down. With a site lost for good, holds without messages would have slowed an inbox to a page a second. It now waits only for a relay that failed in the last five seconds.
+- The inbox cancelled `Follower::next` every 250 ms, to look for recalls. An attempt to reach a node that hangs would then never time out. The attempt now survives the wait.
+
 `lab up --iso20022` is off by default, because a lab without a hub has no use for its processes. `iso20022 bench` has `--mixed` for faults and `--direct` for comparison, and neither measures one gateway's rate.
