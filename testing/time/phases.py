@@ -7,6 +7,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
+from disk import Disk
 from samples import Profile
 
 # The point at which each phase ends. The first begins when the request is due.
@@ -24,6 +25,7 @@ PHASES = {
 }
 LIMIT_US = 20_000
 STALLS_APART_US = 200_000
+DISK_WINDOW_US = 3_000_000
 
 
 class Request(NamedTuple):
@@ -108,11 +110,20 @@ class Trace:
                 words.append(f"{node} {100 * sum(took) // (end - start)}% {times}")
         return "\n".join([*lines, "log writes, busy and p50/p99/max: " + ", ".join(words)])
 
+    def describe_disk(self, disk: Disk) -> str:
+        start, end = (pick(it.times[0] for it in self.requests) for pick in (min, max))
+        words = []
+        for at in range(start, end, DISK_WINDOW_US):
+            writes = (it for node in self.writes.values() for it in node)
+            slowest = max((took for ended, took in writes if 0 <= ended - at < DISK_WINDOW_US), default=0)
+            words.append(f"{disk.describe_span(at, at + DISK_WINDOW_US)}/{slowest // 1000}")
+        return "MB written/MB discarded/ms of the slowest log write, by 3 s: " + " ".join(words)
+
     def blame(self, request: Request) -> tuple[int, str, str]:
         place = max(range(len(PHASES)), key=request.spans.__getitem__)
         return place, list(PHASES.values())[place], request.nodes[place]
 
-    def describe_stalls(self, profile: Profile, judged: list[dict]) -> str:
+    def describe_stalls(self, profile: Profile, disk: Disk, judged: list[dict]) -> str:
         """For the slowest request of each stall: its longest phase, and what that node ran meanwhile."""
         start = min(it.times[0] for it in self.requests)
         stalls: list[list[Request]] = []
@@ -122,11 +133,12 @@ class Trace:
             stalls[-1].append(request)
         worst = sorted((max(it, key=lambda it: it.latency) for it in stalls), key=lambda it: -it.latency)
         lines = [f"{len(stalls)} stalls"]
-        for request in worst[:9]:
+        for request in worst[:7]:
             (place, phase, node), at_s = self.blame(request), (request.times[0] - start) / 1e6
             ran = profile.describe_span(node, *request.times[place : place + 2])
             near = [it for it in judged if it["at_s"] - 0.1 <= at_s <= it["at_s"] + it["seconds"] + 0.1]
             host = "".join(f"; floor {it['floor_max_ms']:.0f}, stolen {it['stolen_ms']:.0f}" for it in near[:1])
             span = request.spans[place] // 1000
             lines.append(f"{at_s:.1f} s {request.latency // 1000} ms: {phase} {span} at {node}; ran {ran}{host}")
+            lines[-1] += f", MB {disk.describe_span(request.times[0] - 50_000, request.times[-1])}"
         return "\n".join(lines)

@@ -66,7 +66,7 @@ class Profile:
             thread, pid, tid, at, address, function = found.groups()
             kinds = (kind for kind, frames in KINDS.items() if frames.search(stack))
             kind = next(kinds, "kernel") if address.startswith("ffff") else "computing"
-            thread = "replication" if pid == tid else re.sub(r"-?\d+$", "", thread)
+            thread = "replication" if pid == tid else thread
             at_us = int((float(at) + to_wall_clock) * 1e6)
             self.samples[nodes[pid]].append(Sample(at_us, thread, kind, shorten(function)))
 

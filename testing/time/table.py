@@ -3,7 +3,8 @@
 
     testing/time/table.py [--show PART,...] target/release/meridian bench --confirmed
 
-The parts are `figures`, `threads`, `phases`, `shares`, `functions` and `stalls`. README.md says what each needs.
+The parts are `figures`, `threads`, `phases`, `shares`, `functions`, `stalls` and `disk`.
+README.md says what each needs.
 """
 
 import argparse
@@ -15,10 +16,11 @@ import sys
 import tempfile
 from pathlib import Path
 
+import disk
 import phases
 import samples
 
-PARTS = ["figures", "threads", "phases", "shares", "functions", "stalls"]
+PARTS = ["figures", "threads", "phases", "shares", "functions", "stalls", "disk"]
 LOAD_IS_RUNNING = re.compile(r"\s*(\d+) s .*transfers/s")
 STEPS = ["hold", "post", "return", "hold_to_feed", "post_to_feed"]
 
@@ -94,8 +96,10 @@ def main() -> int:
         parser.error("give a command, and only parts that exist")
     with tempfile.TemporaryDirectory() as folder:
         work = Path(folder)
-        is_traced, is_sampled = parts & {"phases", "stalls"}, parts & {"shares", "functions", "stalls"}
+        is_traced, is_sampled = parts & {"phases", "stalls", "disk"}, parts & {"shares", "functions", "stalls"}
+        device = disk.Disk(work)
         report = run(arguments.command, work, bool(is_traced), bool(is_sampled))
+        device.is_over.set()
         trace = phases.Trace(work / "phases")
         profile = samples.Profile(work) if is_sampled else samples.Profile(None)
         describers = {
@@ -104,7 +108,8 @@ def main() -> int:
             "phases": trace.describe,
             "shares": profile.describe_shares,
             "functions": profile.describe_functions,
-            "stalls": lambda: trace.describe_stalls(profile, report.get("stalls", [])),
+            "disk": lambda: trace.describe_disk(device),
+            "stalls": lambda: trace.describe_stalls(profile, device, report.get("stalls", [])),
         }
         for part in arguments.show:
             print(describers[part]())

@@ -13,13 +13,14 @@ use anyhow::Result;
 use checker::Site;
 use client::KnownLedger;
 use config::Cluster;
+use model::MemberId;
 use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::http::{Calls, Endpoint, Route};
+use crate::http::{Calls, Endpoint, EventFeed, Route};
 use crate::population::scramble;
 use crate::{Job, Population, Shape, Share};
 
@@ -129,6 +130,17 @@ impl Endpoints {
 
     fn route(&self, node: usize, line: Line) -> Route {
         self.by_node.read().unwrap_or_else(PoisonError::into_inner)[node][line.caller].clone()
+    }
+
+    /// Returns this bank's feed as JSON, if that is what its calls are sent in over HTTP/2.
+    pub fn event_feed(&self, bank: usize, member: MemberId, site: usize) -> Option<EventFeed> {
+        let line = Line { caller: bank, number: 0 };
+        let endpoint = |node| match self.route(node, line) {
+            Route::Direct(endpoint) if self.protocol == Protocol::Http => Some(endpoint),
+            _ => None,
+        };
+        let nodes = self.preference(line, site).into_iter().map(endpoint).collect::<Option<_>>()?;
+        Some(EventFeed::new(member, nodes))
     }
 
     pub fn operator(&self) -> Line {

@@ -3,6 +3,7 @@
 //! The generator shares its cores with the nodes, so one task drives each client's sockets directly.
 //! Some banks use the Rust client's stream instead, so that every benchmark and drill tests that too.
 
+mod feed;
 mod http1;
 mod http2;
 mod json;
@@ -24,6 +25,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use uuid::Uuid;
 
+pub(crate) use self::feed::EventFeed;
 use crate::Protocol;
 
 /// Handshakes have threads of their own, so that they hold up no request.
@@ -109,8 +111,7 @@ impl Endpoint {
     }
 
     async fn connect(self) -> Result<(Calls, Client)> {
-        let (stream, ledger) = (self.open().await?, self.ledger.id());
-        let origin = Origin { endpoint: self, ledger, ledger_text: ledger.to_string() };
+        let (stream, origin) = (self.open().await?, Origin::of(self));
         let (calls, queued) = mpsc::unbounded_channel();
         let client = match origin.endpoint.protocol {
             Protocol::Http1 => {
@@ -146,6 +147,11 @@ impl Client {
 }
 
 impl Origin {
+    fn of(endpoint: Endpoint) -> Self {
+        let ledger = endpoint.ledger.id();
+        Self { endpoint, ledger, ledger_text: ledger.to_string() }
+    }
+
     #[cfg(test)]
     fn example() -> Self {
         let (ledger, roots) = (Uuid::from_u128(1), rustls::RootCertStore::empty());
@@ -159,7 +165,7 @@ impl Origin {
             protocol: Protocol::Http,
             ledger: KnownLedger::new(ledger),
         };
-        Self { endpoint, ledger, ledger_text: ledger.to_string() }
+        Self::of(endpoint)
     }
 
     /// Fails unless a response with these headers is from the ledger that the request named. If it is

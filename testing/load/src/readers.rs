@@ -1,6 +1,7 @@
 //! Banks that read during the load. Each follows its live feed, and some look transfers up.
 //!
-//! They use the real Rust client, so its failover between nodes and sites is tested too. The
+//! They use the real Rust client, so its failover between nodes and sites is tested too. Only the payees
+//! of confirmed payments over HTTP/2 read Server-Sent Events instead. The
 //! lookups are aimed at transfers that are just being decided, which is when a false "unknown" is
 //! most likely.
 
@@ -10,15 +11,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use checker::{Event, Found, Lookup, StepLookup};
-use client::{Client, Options, ReadError};
+use client::{Client, Follower, Options, ReadError};
 use config::{Cluster, Site};
 use model::{MemberId, Notice, Transfer};
-use service::{Call, Caller, Cursor, FeedQuery, PAGE_MAX};
+use service::{Call, Caller, Cursor, FeedPage, FeedQuery, PAGE_MAX};
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
+use crate::http::EventFeed;
 use crate::run::{Clock, await_acceptance, lock};
 use crate::stream::Shared;
 use crate::{Job, Load, Population, Request, Stream};
@@ -49,6 +51,39 @@ struct ReaderState {
     stream_of_payees: Arc<Mutex<Weak<Shared>>>,
 }
 
+enum Feed {
+    Library { client: Client, follower: Follower, query: FeedQuery },
+    Events(EventFeed),
+}
+
+impl Feed {
+    fn of_library(client: Client, member: MemberId) -> Self {
+        let query = FeedQuery { member, after: Cursor::default(), limit: PAGE_MAX };
+        Self::Library { follower: client.follow(query.clone()), client, query }
+    }
+
+    async fn next(&mut self) -> Result<FeedPage> {
+        let (client, follower, query) = match self {
+            Self::Library { client, follower, query } => (client, follower, query),
+            Self::Events(feed) => return feed.next().await,
+        };
+        loop {
+            match follower.next().await {
+                Ok(page) => {
+                    query.after.clone_from(&page.next);
+                    return Ok(page);
+                }
+                Err(ReadError::NoAnswer(_)) => {}
+                Err(ReadError::LedgerChanged(_)) => {
+                    await_acceptance(client.ledger()).await?;
+                    *follower = client.follow(query.clone());
+                }
+                Err(refusal) => bail!("member {} was refused its feed: {refusal}", query.member),
+            }
+        }
+    }
+}
+
 impl Readers {
     /// Returns once every bank has read whatever its feed held already.
     pub fn connect(cluster: &Cluster, load: &Load) -> Result<Self> {
@@ -61,6 +96,7 @@ impl Readers {
             load.endpoints.callers.iter().enumerate().map(client).collect::<Result<_>>()?;
         let (events, mut to_record) = mpsc::channel(EVENTS_MAX);
         let (population, clock, load) = (load.population.clone(), load.clock, load.clone());
+        let endpoints = load.endpoints.clone();
         let (at_rest, stream_of_payees) = (Arc::default(), load.stream_of_payees.clone());
         let state = ReaderState { clients, population, clock, events, at_rest, stream_of_payees };
         let recorder = std::thread::Builder::new().name("load-pages".into()).spawn(move || {
@@ -78,9 +114,14 @@ impl Readers {
             .enable_all()
             .build()?;
         let (mut followers, (behind, mut caught_up)) = (JoinSet::new(), mpsc::channel(1));
-        for (member, (_, client)) in Population::members().zip(state.clients.iter()) {
+        for (bank, member) in Population::members().enumerate() {
+            let events = endpoints.event_feed(bank, member, bank % 2);
+            let feed = match events.filter(|_| state.population.shape.confirmed) {
+                Some(events) => Feed::Events(events),
+                None => Feed::of_library(state.clients[bank].1.clone(), member),
+            };
             followers.spawn_on(
-                state.clone().follow(member, client.clone(), Some(behind.clone())),
+                state.clone().follow(member, feed, Some(behind.clone())),
                 runtime.handle(),
             );
         }
@@ -113,27 +154,13 @@ impl ReaderState {
     async fn follow(
         self,
         member: MemberId,
-        client: Client,
+        mut feed: Feed,
         mut behind: Option<mpsc::Sender<()>>,
     ) -> Result<()> {
-        let follow = |after: &Cursor| {
-            client.follow(FeedQuery { member, after: after.clone(), limit: PAGE_MAX })
-        };
-        let (mut quiet_pages, mut cursor) = (0, Cursor::default());
-        let mut follower = follow(&cursor);
+        let mut quiet_pages = 0;
         for number in 0.. {
             let was_at_rest = self.at_rest.load(Relaxed);
-            let mut page = match follower.next().await {
-                Ok(page) => page,
-                Err(ReadError::NoAnswer(_)) => continue,
-                Err(ReadError::LedgerChanged(_)) => {
-                    await_acceptance(client.ledger()).await?;
-                    follower = follow(&cursor);
-                    continue;
-                }
-                Err(refusal) => bail!("member {member} was refused its feed: {refusal}"),
-            };
-            cursor.clone_from(&page.next);
+            let mut page = feed.next().await?;
             behind.take_if(|_| !page.more);
             // A node sends an empty page after a second without postings. The first such second may
             // have begun while transfers were still in flight, so wait for two.

@@ -37,9 +37,18 @@ fn accounts_near_their_limits_get_right_answers_while_an_operator_changes_them_a
 
 #[test]
 fn confirmed_payments_end_once_through_the_loss_of_a_site() {
+    confirmed_payments_end_once("grpc");
+}
+
+#[test]
+fn confirmed_payments_as_json_end_once_through_the_loss_of_a_site() {
+    confirmed_payments_end_once("http");
+}
+
+fn confirmed_payments_end_once(protocol: &str) {
     let load = "--confirmed --cutoff-every 1 --seconds 1 --rate 500 --accounts 1000";
-    let report =
-        TestDir::new().spawn(&format!("drill site-loss --keep . {load}")).keeps_the_promises();
+    let words = format!("drill site-loss --keep . {load} --protocol {protocol}");
+    let report = TestDir::new().spawn(&words).keeps_the_promises();
     let count = |name: &str| report["verdict"]["checked"][name].as_u64().unwrap();
     let endings = ["holds_posted", "holds_voided", "holds_expired"].map(count);
     assert!(!endings.contains(&0) && count("holds") == endings.iter().sum::<u64>(), "{report:#}");

@@ -60,12 +60,13 @@ impl Connection {
         let kind = if origin.endpoint.protocol == Protocol::Grpc {
             let headers: [Header; _] = [("content-type", b"application/grpc"), ("te", b"trailers")];
             let stream =
-                request(&mut http2, &origin, "/meridian.v1.Ledger/Exchange", Some(headers));
+                request(&mut http2, &origin, "POST", "/meridian.v1.Ledger/Exchange", &headers);
             http2.send(stream, &framing::grpc::encode(&proto::Calls::default()), false);
             Kind::Grpc(stream, Vec::new())
         } else {
             Kind::Json(
-                [(request(&mut http2, &origin, "/livez", None), JsonRequest::default())].into(),
+                [(request(&mut http2, &origin, "GET", "/livez", &[]), JsonRequest::default())]
+                    .into(),
             )
         };
         let (waiting, replies) = Default::default();
@@ -114,22 +115,23 @@ impl Connection {
     }
 }
 
-/// Begins a POST if it is given the headers of a body, and otherwise sends a GET.
-fn request(
+/// Begins a request. A GET ends with its headers.
+pub(super) fn request(
     http2: &mut Http2,
     origin: &Origin,
+    method: &str,
     path: &str,
-    of_body: Option<[Header; 2]>,
+    headers: &[Header],
 ) -> StreamId {
     let fields = [
-        (":method", if of_body.is_some() { "POST" } else { "GET" }),
+        (":method", method),
         (":scheme", "https"),
         (":authority", &origin.endpoint.authority),
         (":path", path),
         (LEDGER_HEADER, &origin.ledger_text),
     ];
     let fields = fields.into_iter().map(|(name, value)| (name, value.as_bytes()));
-    http2.request(fields.chain(of_body.into_iter().flatten()), of_body.is_none())
+    http2.request(fields.chain(headers.iter().copied()), method == "GET")
 }
 
 impl Streams {
@@ -153,15 +155,18 @@ impl Streams {
                     && let Some(call) = waiting.pop_front()
                 {
                     let (path, body) = json::request(&call.1);
-                    let length = body.as_ref().map(|body| body.len().to_string());
-                    let of_body = length.as_ref().map(|length| -> [Header; _] {
-                        [
+                    let stream = if let Some(body) = body {
+                        let length = body.len().to_string();
+                        let headers: [Header; _] = [
                             ("content-type", b"application/json"),
                             ("content-length", length.as_bytes()),
-                        ]
-                    });
-                    let stream = request(http2, origin, &path, of_body);
-                    body.into_iter().for_each(|body| http2.send(stream, &body, true));
+                        ];
+                        let stream = request(http2, origin, "POST", &path, &headers);
+                        http2.send(stream, &body, true);
+                        stream
+                    } else {
+                        request(http2, origin, "GET", &path, &[])
+                    };
                     requests.insert(stream, JsonRequest { call: Some(call), ..Default::default() });
                 }
             }

@@ -2,10 +2,12 @@
 //!
 //! The reading follows `proto/openapi.json`, and shares none of the code with which a node writes.
 
+mod feed;
 mod payments;
 
 use std::borrow::Cow;
 use std::io::Write;
+use std::str::FromStr;
 use std::time::UNIX_EPOCH;
 
 use http::StatusCode;
@@ -16,6 +18,8 @@ use serde::de::value::{Error, StrDeserializer};
 use service::{Batch, Call, Reply, RetryReason};
 use uuid::Uuid;
 use wire::text;
+
+pub(super) use self::feed::feed_page;
 
 /// Stands for an answer that is malformed, names another ID, or has the wrong HTTP status. It fits
 /// no call, so the run fails. Retrying would hide the fault.
@@ -163,12 +167,21 @@ impl Fields<'_> {
     }
 
     fn reason<T: DeserializeOwned>(&self) -> Option<T> {
-        T::deserialize(StrDeserializer::<Error>::new(self.reason?)).ok()
+        reason(self.reason?)
     }
 
     fn time(&self) -> Option<Timestamp> {
         timestamp(self.time?)
     }
+}
+
+fn reason<T: DeserializeOwned>(name: &str) -> Option<T> {
+    T::deserialize(StrDeserializer::<Error>::new(name)).ok()
+}
+
+/// Reads a reference or a code, either of which may be absent.
+fn parsed<T: Default + FromStr>(text: Option<&str>) -> Option<T> {
+    text.map_or_else(|| Some(T::default()), |text| text.parse().ok())
 }
 
 fn timestamp(text: &str) -> Option<Timestamp> {

@@ -11,7 +11,7 @@ use service::{PaymentCall, PaymentHistory, PaymentReply, Reply, StepKind, StepRe
 use uuid::Uuid;
 use wire::text;
 
-use super::{Fields, timestamp};
+use super::{Fields, parsed, timestamp};
 
 pub(super) fn request(call: &PaymentCall) -> (Cow<'static, str>, Option<Vec<u8>>) {
     let id = Uuid::from_u128(call.id().0);
@@ -84,13 +84,7 @@ impl Fields<'_> {
             id: text::id(self.id?).ok()?,
             debit: text::account(self.debit?).ok()?,
             legs: legs.try_into().ok()?,
-            reference: self
-                .reference
-                .as_deref()
-                .map(str::parse)
-                .transpose()
-                .ok()?
-                .unwrap_or_default(),
+            reference: parsed(self.reference.as_deref())?,
         };
         let deadline = match self.deadline {
             Some(text) => Deadline::at(timestamp(text)?).ok()?,
@@ -129,7 +123,7 @@ impl Fields<'_> {
     }
 
     fn step_kind(&self) -> Option<StepKind> {
-        let code = self.code.map(str::parse).transpose().ok()?.unwrap_or_default();
+        let code = parsed(self.code)?;
         Some(match self.kind? {
             "hold" => StepKind::Hold,
             "post" => StepKind::Post,
