@@ -343,6 +343,7 @@ These ten decisions explain the system, and are best read in this order.
 - [940 The fixes at full size](reports/940-the-fixes-at-full-size.md)
 - [1042 The rolling disaster at full size, and what the witness's entries cost a lone site](reports/1042-the-rolling-disaster-at-full-size.md)
 - [1143 The standby at full size](reports/1143-the-standby-at-full-size.md)
+- [1201 Where the time went, before the node's redesign](reports/1201-where-the-time-went.md)
 
 ### Independent audits
 

@@ -87,11 +87,16 @@ class Trace:
         return writes[bisect.bisect(writes, began, key=lambda it: it[0] - it[1] + 1)][0]
 
     def describe(self) -> str:
-        lines = [f"{len(self.requests)} of {len(self.points['due'])} traced. ms: {', '.join(PHASES.values())}"]
+        lines = [
+            f"{len(self.requests)} of {len(self.points['due'])} traced. ms: {', '.join(PHASES.values())}"
+        ]
         for step in sorted({it.step for it in self.requests}):
             ordered = sorted((it for it in self.requests if it.step == step), key=lambda it: it.latency)
             count = len(ordered)
-            groups = {"typical": ordered[count * 2 // 5 : count * 3 // 5], "slowest 1%": ordered[-count // 100 :]}
+            groups = {
+                "typical": ordered[count * 2 // 5 : count * 3 // 5],
+                "slowest 1%": ordered[-count // 100 :],
+            }
             for name, group in groups.items():
                 means = [statistics.mean(it) / 1e3 for it in zip(*(it.spans for it in group), strict=True)]
                 lines.append(f"step {step} {name} {sum(means):.1f}: {' '.join(f'{it:.2f}' for it in means)}")
@@ -127,7 +132,9 @@ class Trace:
         """For the slowest request of each stall: its longest phase, and what that node ran meanwhile."""
         start = min(it.times[0] for it in self.requests)
         stalls: list[list[Request]] = []
-        for request in sorted((it for it in self.requests if it.latency >= LIMIT_US), key=lambda it: it.times):
+        for request in sorted(
+            (it for it in self.requests if it.latency >= LIMIT_US), key=lambda it: it.times
+        ):
             if not stalls or request.times[0] - stalls[-1][-1].times[0] > STALLS_APART_US:
                 stalls.append([])
             stalls[-1].append(request)
@@ -137,8 +144,12 @@ class Trace:
             (place, phase, node), at_s = self.blame(request), (request.times[0] - start) / 1e6
             ran = profile.describe_span(node, *request.times[place : place + 2])
             near = [it for it in judged if it["at_s"] - 0.1 <= at_s <= it["at_s"] + it["seconds"] + 0.1]
-            host = "".join(f"; floor {it['floor_max_ms']:.0f}, stolen {it['stolen_ms']:.0f}" for it in near[:1])
+            host = "".join(
+                f"; floor {it['floor_max_ms']:.0f}, stolen {it['stolen_ms']:.0f}" for it in near[:1]
+            )
             span = request.spans[place] // 1000
-            lines.append(f"{at_s:.1f} s {request.latency // 1000} ms: {phase} {span} at {node}; ran {ran}{host}")
+            lines.append(
+                f"{at_s:.1f} s {request.latency // 1000} ms: {phase} {span} at {node}; ran {ran}{host}"
+            )
             lines[-1] += f", MB {disk.describe_span(request.times[0] - 50_000, request.times[-1])}"
         return "\n".join(lines)

@@ -96,7 +96,10 @@ def main() -> int:
         parser.error("give a command, and only parts that exist")
     with tempfile.TemporaryDirectory() as folder:
         work = Path(folder)
-        is_traced, is_sampled = parts & {"phases", "stalls", "disk"}, parts & {"shares", "functions", "stalls"}
+        is_traced, is_sampled = (
+            parts & {"phases", "stalls", "disk"},
+            parts & {"shares", "functions", "stalls"},
+        )
         device = disk.Disk(work)
         report = run(arguments.command, work, bool(is_traced), bool(is_sampled))
         device.is_over.set()

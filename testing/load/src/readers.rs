@@ -52,14 +52,14 @@ struct ReaderState {
 }
 
 enum Feed {
-    Library { client: Client, follower: Follower, query: FeedQuery },
-    Events(EventFeed),
+    Library { client: Client, follower: Box<Follower>, query: FeedQuery },
+    Events(Box<EventFeed>),
 }
 
 impl Feed {
     fn of_library(client: Client, member: MemberId) -> Self {
         let query = FeedQuery { member, after: Cursor::default(), limit: PAGE_MAX };
-        Self::Library { follower: client.follow(query.clone()), client, query }
+        Self::Library { follower: client.follow(query.clone()).into(), client, query }
     }
 
     async fn next(&mut self) -> Result<FeedPage> {
@@ -76,7 +76,7 @@ impl Feed {
                 Err(ReadError::NoAnswer(_)) => {}
                 Err(ReadError::LedgerChanged(_)) => {
                     await_acceptance(client.ledger()).await?;
-                    *follower = client.follow(query.clone());
+                    **follower = client.follow(query.clone());
                 }
                 Err(refusal) => bail!("member {} was refused its feed: {refusal}", query.member),
             }
@@ -117,7 +117,7 @@ impl Readers {
         for (bank, member) in Population::members().enumerate() {
             let events = endpoints.event_feed(bank, member, bank % 2);
             let feed = match events.filter(|_| state.population.shape.confirmed) {
-                Some(events) => Feed::Events(events),
+                Some(events) => Feed::Events(events.into()),
                 None => Feed::of_library(state.clients[bank].1.clone(), member),
             };
             followers.spawn_on(
