@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use crate::clocks::Doubt;
 use crate::handover::{Question, Round};
-use crate::message::Response;
+use crate::message::{Finding, Response};
 use crate::offer::Offer;
 use crate::outbox::Errand;
 use crate::resumption::Service;
@@ -44,6 +44,17 @@ pub struct ToGateway {
 impl ToGateway {
     pub fn is_urgent(&self) -> bool {
         self.is_urgent
+    }
+
+    /// Whether a call has just looked something up, so that the gateway will at once have more for execution.
+    pub fn continues_a_call(&self) -> bool {
+        self.responses.iter().any(|(origin, response, _)| match response {
+            Response::Owner(_) | Response::Unused(..) | Response::OfferDeclined => true,
+            Response::Step(found) => {
+                !matches!(found.finding, Finding::Decided(step, _) if step.origin == Some(*origin))
+            }
+            _ => false,
+        })
     }
 }
 

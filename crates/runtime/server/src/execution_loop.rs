@@ -12,7 +12,8 @@ use node::disk::{Done, Job, Lookup, LookupResult};
 use node::{Effect, ExecutionStage, Input, Scope, Time};
 use store::Store;
 
-use crate::inbox::{Arrival, GatewayWork, Inboxes, Work};
+use crate::gateway_loop::Gateway;
+use crate::inbox::{Arrival, Inboxes, Work};
 use crate::peers::Peers;
 use crate::receipt_packer::ReceiptPacker;
 use crate::verifier::Verifier;
@@ -24,6 +25,9 @@ pub(crate) struct ExecutionLoop {
     started: Instant,
     inboxes: Arc<Inboxes>,
     store: Arc<Store>,
+    gateway: Gateway,
+    /// Whether the stage has needed a thread of its own.
+    pub is_busy: bool,
     verifier: Verifier,
     receipt_packer: ReceiptPacker,
     standby: Arc<api::StandbyLink>,
@@ -43,6 +47,7 @@ impl ExecutionLoop {
         stage: ExecutionStage,
         started: Instant,
         store: Arc<Store>,
+        gateway: Gateway,
         verifier: Verifier,
         standby: Arc<api::StandbyLink>,
         peers: Peers,
@@ -52,6 +57,8 @@ impl ExecutionLoop {
             started,
             inboxes: peers.0.inbox.clone(),
             store,
+            gateway,
+            is_busy: false,
             verifier,
             receipt_packer: ReceiptPacker::start(),
             standby,
@@ -157,10 +164,8 @@ impl ExecutionLoop {
             self.stage.step(now, Input::Disk(Done::LookedUp(findings.into())));
             scope = Scope::Intake;
         }
-        match self.stage.hand_over_to_gateway() {
-            Some(it) if it.is_urgent() => self.inboxes.gateway.push(GatewayWork::Batch(it)),
-            Some(it) => self.inboxes.gateway.push_quietly(GatewayWork::Batch(it)),
-            None => {}
+        if let Some(batch) = self.stage.hand_over_to_gateway() {
+            self.gateway.hand_over(batch, !self.is_busy);
         }
         self.receipt_packer.submit();
         Ok(())

@@ -1,15 +1,17 @@
 //! Runs the node's gateway stage, as a task on the API's thread. Each turn takes the calls and the batches that have
 //! arrived, polls the stage, and hands the replies to their connections.
 //!
-//! That thread is awake for each call and each reply anyway, so the stage adds no hop and no wake-up.
+//! That thread is awake for each call and each reply anyway, so the stage adds no hop and no wake-up. The exception is
+//! a call that needs lookups before it can be logged. So while execution has time to spare, its thread gives the stage
+//! the turns in between: see [`Gateway::hand_over`].
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Instant;
 
 use api::Responder;
 use config::Policy;
-use node::{CallId, CheckValue, Effect, FullQueues, GatewayStage, Input, Sealed, Time};
+use node::{CallId, CheckValue, Effect, FullQueues, GatewayStage, Input, Sealed, Time, ToGateway};
 use service::{Call, Caller, Reply, RetryReason};
 use slab::Slab;
 use store::Store;
@@ -18,7 +20,13 @@ use crate::inbox::{GatewayWork, Inboxes, Work};
 use crate::peers::Peers;
 use crate::supersession::Superseded;
 
-pub(crate) struct GatewayLoop {
+#[derive(Clone)]
+pub(crate) struct Gateway {
+    turns: Arc<Mutex<GatewayLoop>>,
+    inboxes: Arc<Inboxes>,
+}
+
+struct GatewayLoop {
     stage: GatewayStage,
     started: Instant,
     inboxes: Arc<Inboxes>,
@@ -40,7 +48,7 @@ pub(crate) struct GatewayLoop {
     effects: Vec<Effect>,
 }
 
-impl GatewayLoop {
+impl Gateway {
     /// All the stages must count their time from the same `started`.
     pub fn new(
         stage: GatewayStage,
@@ -49,10 +57,11 @@ impl GatewayLoop {
         standby: Arc<api::StandbyLink>,
         peers: Peers,
     ) -> Self {
-        Self {
+        let inboxes = peers.0.inbox.clone();
+        let turns = GatewayLoop {
             stage,
             started,
-            inboxes: peers.0.inbox.clone(),
+            inboxes: inboxes.clone(),
             store,
             responders: Slab::new(),
             standby,
@@ -63,20 +72,38 @@ impl GatewayLoop {
             full_queues: FullQueues::default(),
             work: Vec::new(),
             effects: Vec::new(),
-        }
+        };
+        Self { turns: Arc::new(turns.into()), inboxes }
     }
 
     /// It has one turn each time that it is woken, so the connections get theirs in between.
-    pub fn run(mut self) -> impl Future<Output = ()> {
+    pub fn run(self) -> impl Future<Output = ()> {
         std::future::poll_fn(move |context| {
-            self.inboxes.gateway.take(&mut self.work, context.waker());
-            self.turn();
+            self.inboxes.gateway.wake_when_pushed(context.waker());
+            self.turns.lock().expect("a panic ends the process").turn();
             Poll::Pending
         })
     }
 
+    /// Gives the stage execution's next batch. It never waits.
+    pub fn hand_over(&self, batch: ToGateway, has_time: bool) {
+        let is_worth_a_turn = has_time && batch.continues_a_call();
+        match is_worth_a_turn.then(|| self.turns.try_lock()) {
+            Some(Ok(mut turns)) => {
+                self.inboxes.gateway.push_quietly(GatewayWork::Batch(batch));
+                turns.turn()
+            }
+            _ if batch.is_urgent() => self.inboxes.gateway.push(GatewayWork::Batch(batch)),
+            _ => self.inboxes.gateway.push_quietly(GatewayWork::Batch(batch)),
+        }
+    }
+}
+
+impl GatewayLoop {
     fn turn(&mut self) {
-        let (now, mut work) = (self.started.elapsed(), std::mem::take(&mut self.work));
+        let mut work = std::mem::take(&mut self.work);
+        self.inboxes.gateway.take(&mut work);
+        let now = self.started.elapsed();
         // A node that was out of touch may have accepted calls with a certificate that its peers had
         // already revoked. It learns that before it has a route again, and must not start them. So the
         // policy is read after the batches that could bring such a route have left the inbox.

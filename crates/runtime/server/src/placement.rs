@@ -36,7 +36,9 @@ impl Placement {
         crate::spawn("execution", move || {
             for mut execution in arriving {
                 allow_huge_pages(true);
+                execution.is_busy = true;
                 let outcome = run_while_busy(&mut execution);
+                execution.is_busy = false;
                 allow_huge_pages(false);
                 inboxes.replication.push(Arrival::ExecutionBack(execution, outcome));
             }
