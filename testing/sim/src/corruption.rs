@@ -183,6 +183,13 @@ impl World<'_> {
             transfer.amount = (transfer.amount.get() ^ 2).try_into().expect("it was not 2");
             process.memory = Memory::Corrupt;
         }
+        if let Message::PackedCommands(_, packed) = &mut envelope.message
+            && let Some(process) = &mut self.machine_mut(node).process
+            && process.memory == Memory::AwaitsTransfer
+        {
+            packed.corrupt(8 * 21);
+            process.memory = Memory::Corrupt;
+        }
         let afterwards = match (self.memory(envelope.from), self.memory(node)) {
             (Some(Memory::SendsWrongVerdicts), Some(Memory::Sound)) => Memory::WasSentWrongVerdict,
             (Some(Memory::FlipsSentVerdicts), Some(Memory::Sound)) => Memory::Sound,

@@ -32,50 +32,94 @@ pub struct Entry {
 const OTHER_COMMAND: u8 = u8::MAX;
 /// What the derived encoding of a [`Command::Step`] begins with.
 const STEP: u8 = 8;
+/// Added to that place if the row is compared with zeros, and not with the row before it. Lists of commands
+/// that were packed apart can so be joined.
+const FRESH_ROW: u8 = 16;
 const PACKED_COMMANDS: [fn(Request) -> Command; 4] =
     [Command::Transfer, Command::Chained, Command::Ordered, Command::ChainedOrdered];
 
 impl Entry {
     /// Appends the entry as a log holds it: its plain transfers as `Rows`, and the rest as postcard.
     pub fn pack(&self, bytes: &mut Vec<u8>) {
+        self.pack_after(0, [].into_iter(), bytes)
+    }
+
+    /// The same, with `len` further commands before its own. Each piece comes from [`Command::pack_all`].
+    pub fn pack_after<'a>(
+        &self,
+        len: usize,
+        pieces: impl Iterator<Item = &'a [u8]> + Clone,
+        bytes: &mut Vec<u8>,
+    ) {
         let Self { epoch, time, commands, receipts } = self;
         let receipt_bytes: usize = receipts.iter().map(Receipt::len_in_bytes).sum();
-        bytes.reserve(32 + commands.len() * size_of::<Request>() + receipt_bytes);
-        encode(&(epoch, time, commands.len()), bytes);
-        let mut rows = Rows::default();
-        for command in commands {
-            let (kind, request) = match command {
-                Command::Transfer(request) => (0, request),
-                Command::Chained(request) => (1, request),
-                Command::Ordered(request) => (2, request),
-                Command::ChainedOrdered(request) => (3, request),
-                Command::Step(request) => {
-                    bytes.extend([OTHER_COMMAND, STEP]);
-                    request.write(bytes);
-                    continue;
-                }
-                other => {
-                    encode(&(OTHER_COMMAND, other), bytes);
-                    continue;
-                }
-            };
-            bytes.push(kind);
-            rows.write_request(request, bytes);
-        }
+        let packed_bytes: usize = pieces.clone().map(<[u8]>::len).sum();
+        bytes.reserve(32 + packed_bytes + commands.len() * size_of::<Request>() + receipt_bytes);
+        encode(&(epoch, time, len + commands.len()), bytes);
+        pieces.for_each(|piece| bytes.extend_from_slice(piece));
+        pack_commands(commands, len > 0, bytes);
         encode(receipts, bytes);
     }
 
     pub fn unpack(bytes: &[u8]) -> Result<Self, UnknownFormat> {
+        Self::unpack_after(0, 0, bytes).map(|(_, entry)| entry)
+    }
+
+    /// The reverse of [`Self::pack_after`], given how many bytes the pieces have. It returns those unread.
+    pub fn unpack_after(
+        len: usize,
+        packed_bytes: usize,
+        bytes: &[u8],
+    ) -> Result<(&[u8], Self), UnknownFormat> {
         let mut decoder = Decoder(bytes);
         let (epoch, time) = decoder.take()?;
-        let commands = unpack_commands(&mut decoder);
-        let commands = commands.ok_or_else(|| UnknownFormat("an entry's command".into()))?;
-        Ok(Self { epoch, time, commands, receipts: decoder.last()? })
+        let mut read = || {
+            let own = decoder.list_len()?.checked_sub(len)?;
+            Some((decoder.bytes(packed_bytes)?, unpack_commands(own, &mut decoder)?))
+        };
+        let (pieces, commands) =
+            read().ok_or_else(|| UnknownFormat("an entry's command".into()))?;
+        Ok((pieces, Self { epoch, time, commands, receipts: decoder.last()? }))
     }
 }
 
-fn unpack_commands(decoder: &mut Decoder) -> Option<Vec<Command>> {
-    let len = decoder.list_len()?;
+impl Command {
+    /// Packs the commands as a piece of an entry, which any other piece may precede.
+    pub fn pack_all(commands: &[Self], bytes: &mut Vec<u8>) {
+        pack_commands(commands, true, bytes)
+    }
+
+    pub fn unpack_all(len: usize, bytes: &[u8]) -> Option<Vec<Self>> {
+        let mut decoder = Decoder(bytes);
+        let commands = (len <= bytes.len()).then(|| unpack_commands(len, &mut decoder))?;
+        commands.filter(|_| decoder.0.is_empty())
+    }
+}
+
+fn pack_commands(commands: &[Command], mut follows_others: bool, bytes: &mut Vec<u8>) {
+    let mut rows = Rows::default();
+    for command in commands {
+        let (kind, request) = match command {
+            Command::Transfer(request) => (0, request),
+            Command::Chained(request) => (1, request),
+            Command::Ordered(request) => (2, request),
+            Command::ChainedOrdered(request) => (3, request),
+            Command::Step(request) => {
+                bytes.extend([OTHER_COMMAND, STEP]);
+                request.write(bytes);
+                continue;
+            }
+            other => {
+                encode(&(OTHER_COMMAND, other), bytes);
+                continue;
+            }
+        };
+        bytes.push(kind + FRESH_ROW * u8::from(std::mem::take(&mut follows_others)));
+        rows.write_request(request, bytes);
+    }
+}
+
+fn unpack_commands(len: usize, decoder: &mut Decoder) -> Option<Vec<Command>> {
     let (mut commands, mut rows) = (Vec::with_capacity(len), Rows::default());
     for _ in 0..len {
         let other = match decoder.word(1)? as u8 {
@@ -89,7 +133,12 @@ fn unpack_commands(decoder: &mut Decoder) -> Option<Vec<Command>> {
                 Command::Step(StepRequest::read(decoder)?.into())
             }
             OTHER_COMMAND => decoder.take().ok()?,
-            kind => PACKED_COMMANDS.get(usize::from(kind))?(rows.read_request(decoder)?),
+            kind => {
+                if kind & FRESH_ROW != 0 {
+                    rows = Rows::default();
+                }
+                PACKED_COMMANDS.get(usize::from(kind & !FRESH_ROW))?(rows.read_request(decoder)?)
+            }
         };
         commands.push(other);
     }

@@ -140,6 +140,23 @@ mod tests {
         }
     }
 
+    /// A node drops the commands of a peer that computes other values, so a change needs a new protocol.
+    #[test]
+    fn the_values_that_cross_the_wire_stay_as_they_are() {
+        let transfer = Transfer::reservation(TransferId(1));
+        let plain = Request { transfer, origin: CallRef(2), absent_below: ArchiveOffset(3) };
+        let step = Command::Step(ledger::PaymentRequest::Plain(&plain).widened().into());
+        let commands = [Command::Chained(plain), step, Command::Barrier(CallRef(4))];
+        let check = CheckValue::of_commands(&commands);
+        let packed = crate::PackedCommands::new(&commands, check, |_| Default::default());
+        let response = crate::Response::Unused(transfer.id, ArchiveOffset(3));
+        let values = [check, CheckValue::of_encoded(&packed), response.check_value(CallRef(2))];
+        assert_eq!(
+            values.map(|it| it.0),
+            [11896375906846937784, 4652104463189621601, 7657728418808500830]
+        );
+    }
+
     #[test]
     fn a_funding_of_another_amount_has_another_check_value_as_a_call_and_as_a_command() {
         let [one, other] = [5_u64, 7].map(|amount| {

@@ -4,7 +4,7 @@
 use ledger::DeclineReason::{InsufficientFunds, Overflow};
 use ledger::Outcome::{self, Declined, Settled};
 use ledger::{AccountId, Transfer};
-use node::{CallId, Message};
+use node::CallId;
 use service::{Call, Caller, Chain, Reply};
 
 use super::scripts;
@@ -50,8 +50,7 @@ fn chain_is_not_sent_again_whole(world: &mut World) {
 fn late_copy_of_a_chain_overtakes_nothing(world: &mut World) {
     let [payer, full, other] = open(world, [100, NEARLY_FULL, 0]);
     let chain = chain(world, payer, &[(other, 10), (full, 60), (other, 50), (full, 45)]);
-    let commands =
-        |packet: &Envelope| packet.goes(B1, ALL) && matches!(packet.message, Message::Commands(..));
+    let commands = |packet: &Envelope| packet.goes(B1, ALL) && packet.message.has_commands();
     let log = world.setup.placement.of_account(payer);
     world.require("b1 does not lead the payer's log", world.leader(log) != Some(B1.id()));
     world.hold(commands);

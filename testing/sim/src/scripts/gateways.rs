@@ -5,7 +5,6 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use ledger::PartitionId;
-use node::Message;
 use service::{Call, Caller, MemberCall, MemberReply, OwnRefusal, Reply, RetryReason};
 
 use super::helpers::{P0, P1, append};
@@ -63,7 +62,7 @@ fn opening_over_the_quota() -> Call {
 /// The quota could be raised between the two copies, and the second would then open the account.
 fn opening_with_a_copy_in_the_log_is_not_told_of_a_refusal(world: &mut World) {
     world.quiesce();
-    let commands = |it: &Envelope| it.goes(B3, ALL) && matches!(it.message, Message::Commands(..));
+    let commands = |it: &Envelope| it.goes(B3, ALL) && it.message.has_commands();
     let sent = Rc::new(Cell::new(0));
     let counted = sent.clone();
     world.hold(move |packet| {
@@ -89,7 +88,7 @@ fn opening_is_told_of_its_refusal_although_every_commit_is_slow(world: &mut Worl
 /// A cut or lossy link tells the gateway at once. A real one whose queue is full does not.
 fn transfer_that_a_link_drops_unnoticed_gets_retry_by_its_deadline(world: &mut World) {
     world.quiesce();
-    world.hold(|it| it.goes(B3, ALL) && matches!(it.message, Message::Commands(..)));
+    world.hold(|it| it.goes(B3, ALL) && it.message.has_commands());
     let (call, transfer) = world.pay_as_the_owner(B3);
     world.run(world.setup.tuning.call_deadline + ms(50));
     let reply = world.clients.reply(call);
@@ -118,7 +117,7 @@ fn unanswered_opening_is_sent_ever_more_seldom(world: &mut World) {
     let sent = Rc::new(Cell::new(0));
     let counted = sent.clone();
     world.hold(move |packet| {
-        let is_opening = packet.goes(B3, ALL) && matches!(packet.message, Message::Commands(..));
+        let is_opening = packet.goes(B3, ALL) && packet.message.has_commands();
         counted.set(counted.get() + u32::from(is_opening));
         is_opening
     });

@@ -138,7 +138,7 @@ fn post_is_delayed_until_its_hold_has_expired(world: &mut World) {
     let id = begin(world, 0, &[(1, 1_000)], 1);
     let leader = world.leader(world.setup.placement.of_account(party(0)));
     let gateway = if leader == Some(B1.id()) { B2 } else { B1 };
-    let commands = |packet: &Envelope| matches!(packet.message, Message::Commands(..));
+    let commands = |packet: &Envelope| packet.message.has_commands();
     world.wait(700..=800);
     world.hold(commands);
     let call = follow(world, gateway, id, POST);
@@ -469,7 +469,7 @@ fn payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks(wo
     let gateway = if leader == Some(A1.id()) { A2 } else { A1 };
     let deadline = Deadline::at(WallClock::synchronized(0).shows(world.now + ms(3_500)));
     let step = first_step(world, 0, &[(1, 1)], deadline.expect("a valid deadline"), 0);
-    let commands = |packet: &Envelope| matches!(packet.message, Message::Commands(..));
+    let commands = |packet: &Envelope| packet.message.has_commands();
     world.hold(commands);
     send(world, gateway, PaymentCall::Begin(step));
     world.wait(4_000..=4_100);

@@ -35,7 +35,7 @@ use self::estimate::{Cause, Estimate, Heard, TOLERANCE_MS};
 use self::probes::Answer;
 use self::steady::{STEP_MAX_MS, SteadyClock};
 use self::synchronized::Synchronization;
-pub(crate) use self::unchecked::{Batch, UncheckedSteps};
+pub(crate) use self::unchecked::{UncheckedSteps, timing_of};
 use self::witness::{Agreement, CarriedTime};
 use crate::{ClockReport, Time};
 

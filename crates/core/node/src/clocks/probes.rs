@@ -29,7 +29,11 @@ pub(super) struct Answer {
 impl Clocks {
     /// Whether a deadline or an expiry is so near that it may have passed unnoticed.
     pub(super) fn is_near(time: Option<Timestamp>, limit: Timestamp) -> bool {
-        time.is_none_or(|time| time < limit && limit <= later(time, NEAR_MS))
+        time.is_none_or(|time| time < limit) && !Self::is_far(time, limit)
+    }
+
+    pub(super) fn is_far(time: Option<Timestamp>, limit: Timestamp) -> bool {
+        time.is_some_and(|time| limit > later(time, NEAR_MS))
     }
 
     /// The probe, for each node of the other site that is heard.

@@ -13,27 +13,40 @@ use replication::NodeId;
 
 use super::estimate::time_limit;
 use super::{ASK_WITNESS_EVERY, CachedClocks, Clocks};
-use crate::{CheckValue, Message, Time};
+use crate::batch::{Batch, Timing};
+use crate::{Message, Time};
 
 const ASK_EVERY: Time = Time::from_millis(1);
 
-pub(crate) type Batch = (PartitionId, Vec<Command>, CheckValue);
+type Addressed = (PartitionId, Batch);
 
 #[derive(Default)]
 pub(crate) struct UncheckedSteps {
     /// Each with its time of arrival.
-    batches: VecDeque<(Time, Batch)>,
+    batches: VecDeque<(Time, Addressed)>,
     asked_at: Time,
 }
 
 impl UncheckedSteps {
     /// Returns the batch, unless it must wait.
-    pub fn pass(&mut self, batch: Batch, clocks: &CachedClocks, now: Time) -> Option<Batch> {
-        let must_wait = if clocks.is_checked_by_witness() {
-            batch.1.iter().any(depends_on_the_time)
-        } else {
+    pub fn pass(
+        &mut self,
+        batch: Addressed,
+        clocks: &CachedClocks,
+        now: Time,
+    ) -> Option<Addressed> {
+        let is_any_near = |commands: &[Command]| {
             let is_near = |limit| Clocks::is_near(clocks.entry_time(now), limit);
-            batch.1.iter().filter_map(limit_of).any(is_near)
+            commands.iter().filter_map(limit_of).any(is_near)
+        };
+        let must_wait = match (&batch.1, clocks.is_checked_by_witness()) {
+            (Batch::Plain(commands, _), true) => commands.iter().any(depends_on_the_time),
+            (Batch::Plain(commands, _), false) => is_any_near(commands),
+            (Batch::Packed(packed), true) => packed.timing().matters,
+            (Batch::Packed(packed), false) => {
+                let is_far = |limit| Clocks::is_far(clocks.entry_time(now), limit);
+                !packed.timing().first_limit.is_none_or(is_far) && is_any_near(&packed.unpack())
+            }
         };
         if !must_wait {
             return Some(batch);
@@ -47,7 +60,7 @@ impl UncheckedSteps {
         while self.batches.pop_front_if(|(at, _)| *at < before).is_some() {}
     }
 
-    pub fn release(&mut self, clocks: &Clocks) -> Option<Batch> {
+    pub fn release(&mut self, clocks: &Clocks) -> Option<Addressed> {
         Some(self.batches.pop_front_if(|(at, _)| *at <= clocks.checked_until())?.1)
     }
 
@@ -70,6 +83,11 @@ impl UncheckedSteps {
             clocks.probes(now).map(|(node, probe)| (node, Message::ClockProbe(probe))).collect()
         }
     }
+}
+
+pub(crate) fn timing_of(commands: &[Command]) -> Timing {
+    let first_limit = commands.iter().filter_map(limit_of).min();
+    Timing { matters: commands.iter().any(depends_on_the_time), first_limit }
 }
 
 /// The deadline or the expiry on which the command's outcome depends.

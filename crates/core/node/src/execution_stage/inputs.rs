@@ -5,6 +5,7 @@ use replication::{LogId, NodeId};
 
 use super::fetches::WantedFetch;
 use super::{ExecutionStage, hosted};
+use crate::batch::Batch;
 use crate::disk::{Done, Job, LookupResult};
 use crate::gateway_handover::GatewayNews;
 use crate::handover::News;
@@ -96,12 +97,10 @@ impl ExecutionStage {
         let Self { replicator, replicas, outbox, .. } = self;
         match message {
             Message::Replication(_) => unreachable!("replication keeps its packets for itself"),
-            Message::Commands(partition, batch, check) => {
-                let batch = (partition, batch, check);
-                if let Some(batch) = self.unchecked_steps.pass(batch, &self.clocks, outbox.now) {
-                    self.receive_commands(batch);
-                }
+            Message::Commands(to, commands, check) => {
+                self.check_timing(to, Batch::Plain(commands, check))
             }
+            Message::PackedCommands(to, packed) => self.check_timing(to, Batch::Packed(packed)),
             // They are taken in the poll, where their cache misses overlap.
             Message::Queries(messages) => outbox.local.extend(messages.into_iter().map(Into::into)),
             // The gateway compares the check value.
@@ -168,10 +167,18 @@ impl ExecutionStage {
         }
     }
 
-    pub(super) fn receive_commands(&mut self, (partition, batch, check): crate::clocks::Batch) {
+    fn check_timing(&mut self, partition: PartitionId, batch: Batch) {
+        if let Some(it) =
+            self.unchecked_steps.pass((partition, batch), &self.clocks, self.outbox.now)
+        {
+            self.receive_commands(it);
+        }
+    }
+
+    pub(super) fn receive_commands(&mut self, (partition, batch): (PartitionId, Batch)) {
         match self.replicas.get_mut(&partition) {
-            Some(replica) => replica.receive_commands(batch, check, &mut self.outbox),
-            None => self.outbox.dropped(&batch),
+            Some(replica) => replica.receive_commands(batch, &mut self.outbox),
+            None => self.outbox.dropped(&batch.into_commands()),
         }
     }
 

@@ -36,6 +36,7 @@ fn batches(outbox: &mut Outbox) -> impl Iterator<Item = Vec<Command>> + use<> {
     execution.send_batches();
     execution.effects.into_iter().filter_map(|effect| match effect {
         Effect::Send(_, crate::Message::Commands(_, commands, _)) => Some(commands),
+        Effect::Send(_, crate::Message::PackedCommands(_, packed)) => Some(packed.unpack()),
         _ => None,
     })
 }

@@ -13,10 +13,10 @@ use ledger::{CallRef, Command, Epoch, FeedNews, PartitionId, Timestamp};
 use replication::{NodeId, NodeSet, Route};
 
 pub(crate) use self::barriers::Barriers;
-use crate::clocks::Doubt;
+use crate::clocks::{Doubt, timing_of};
 use crate::disk::{Job, Lookup, WaitingScan};
 use crate::message::{Message, Query, QueryMessage, Request, Response, first_origin, gateway_of};
-use crate::{CheckValue, Effect, Sealed, Time};
+use crate::{CheckValue, Effect, PackedCommands, Sealed, Time};
 
 /// A batch with this much work takes no further call's commands. A leader logs each batch whole, so one
 /// large batch would make an entry, and a receipt, that holds up every link.
@@ -205,9 +205,15 @@ impl Outbox {
             partitions.into_iter().for_each(|it| self.log(it, Command::Barrier(barrier)));
         }
         for partition in (0..self.batches.len() as u16).map(PartitionId) {
-            for Batch { commands, check, .. } in mem::take(&mut self.batches[partition.index()]) {
-                if let Some(leader) = self.leader(partition) {
-                    self.send(leader, Message::Commands(partition, commands, check));
+            for Batch { commands, check, weight } in mem::take(&mut self.batches[partition.index()])
+            {
+                let Some(leader) = self.leader(partition) else { continue };
+                // Corrupt commands go as they are. The leader drops them, and says so.
+                let packed = PackedCommands::is_worthwhile(&commands, weight)
+                    .then(|| PackedCommands::new(&commands, check, timing_of));
+                match packed.flatten() {
+                    Some(packed) => self.send(leader, Message::PackedCommands(partition, packed)),
+                    None => self.send(leader, Message::Commands(partition, commands, check)),
                 }
             }
         }
