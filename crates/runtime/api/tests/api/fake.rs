@@ -432,6 +432,17 @@ impl Book {
             {
                 reply.clone()
             }
+            // The book has no holds. A post of the whole amount repeats the transfer's decision.
+            Call::Payment(call) if let service::PaymentCall::FollowUp(id, follow_up) = *call => {
+                match (self.decisions.get(&id), follow_up) {
+                    (Some(&it), ledger::FollowUp::Post(None)) => {
+                        let result = (&ledger::StepDecision::from(it)).into();
+                        service::PaymentReply::Decided { result, replayed: true }.into()
+                    }
+                    (_, ledger::FollowUp::Post(_)) => Reply::Conflict,
+                    _ => service::PaymentReply::Invalid(ledger::BadStep::NotHeld).into(),
+                }
+            }
             Call::OpenAccounts(openings, batch) => {
                 let mut resent = self.opened_by.clone();
                 resent.retain(|_, id| *id == batch.id);

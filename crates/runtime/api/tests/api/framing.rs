@@ -25,9 +25,8 @@ async fn a_shortcut_answers_as_the_router_does() {
             bank.post("/v1/transfers?", &order).await
         );
     }
-    for (step, body) in
-        [("post", json!({"amount": "3"})), ("post", json!({"x": 1})), ("void", json!({}))]
-    {
+    let posts = [json!({}), json!({"amount": "3"}), json!({"x": 1})].map(|body| ("post", body));
+    for (step, body) in posts.into_iter().chain([("void", json!({}))]) {
         let path = format!("/v1/transfers/{}/{step}", uuid::Uuid::from_u128(1));
         assert_eq!(bank.post(&path, &body).await, bank.post(&format!("{path}?"), &body).await);
     }
