@@ -179,16 +179,17 @@ fn holder_is_destroyed_while_the_other_site_copies_checkpoints(world: &mut World
     keep_long_logs(world);
     lose_site_b(world);
     world.wait(2000..=2500);
-    world.start(B);
+    // Without b3, the site needs the machine whose copy hangs.
+    let returning = world.rng.pick(&[B, B - B3]);
+    world.start(returning);
     let copying = |world: &World| {
         let is_across = |task: &Task| matches!(task, Task::Fetch { from, .. } if A.has(*from));
         (B & world.setup.nodes).those(|node| world.machine(node).disk.any(is_across))
     };
-    if world.rng.percent(50) {
-        world.reach("a copy crosses the link", |world| !copying(world).is_empty());
-        world.reach("it has ended", |world| copying(world).is_empty());
-    }
     world.reach("a copy crosses the link", |world| !copying(world).is_empty());
+    if world.rng.percent(50) {
+        world.wait(0..=60);
+    }
     let ends = world.now + ms(6000);
     copying(world).iter().for_each(|node| world.machine_mut(node).disk.end_fetch_at(ends));
     world.reach("site B is the heir", |world| world.protection().has_heir);

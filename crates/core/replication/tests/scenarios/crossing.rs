@@ -185,9 +185,14 @@ fn a_learner_writes_lazily_only_while_every_voter_is_at_work() {
 
 #[test]
 fn a_learner_that_writes_lazily_is_not_taken_for_slow() {
-    let mut world = loaded_world();
-    for _ in 0..300 {
-        world.run(10 * MS);
+    let mut world = idle_world();
+    // The gauge is read at ticks, so each pause gives the writes another place between two of those.
+    for pause in [101; 10] {
+        world.run(pause * MS);
+        for _ in 0..600 {
+            world.node(1).propose(GROUP, "entry".into());
+            world.run(MS);
+        }
         assert!(world.node(1).overview().nodes.iter().all(|node| node.slow.is_empty()));
     }
 }
@@ -240,20 +245,15 @@ fn far_behind() -> World {
 
 #[test]
 fn a_site_that_is_far_behind_copies_each_checkpoint_once_although_the_log_reaches_it() {
-    for fetch_time in [100 * MS, 3 * SECOND] {
-        let mut world = far_behind();
-        let (before, began) = (world.link.bytes, world.now);
-        world.fetch_time = fetch_time;
-        world.start(SITE_B);
-        world.run(8 * fetch_time + 2 * SECOND);
-        let not_missed = GROWTH as f64 * (world.now - began).as_secs_f64();
-        assert!((world.link.bytes - before) as f64 <= 2.0 * not_missed + 2.0 * GROWTH as f64);
-        world.run(6 * SECOND);
-        assert_whole(&mut world);
-        let across = world.fetches.iter().filter(|(_, from)| SITE_A.contains(&from.0)).count();
-        let groups = usize::from(GROUPS);
-        assert_eq!((across, world.fetches.len()), (groups, 3 * groups), "{:?}", world.fetches);
-    }
+    let mut world = far_behind();
+    world.start(SITE_B);
+    let missed = 8 * GROWTH;
+    assert!(bytes_across(&mut world, 2 * SECOND) < missed * 3 / 4);
+    world.run(6 * SECOND);
+    assert_whole(&mut world);
+    let across = world.fetches.iter().filter(|(_, from)| SITE_A.contains(&from.0)).count();
+    let groups = usize::from(GROUPS);
+    assert_eq!((across, world.fetches.len()), (groups, 3 * groups), "{:?}", world.fetches);
 }
 
 #[test]
