@@ -30,4 +30,17 @@ The tests found two faults in the first version:
 | Send one increment, and stack it on the follower's files | Built, and the least to write. `a_fallback_outlasts_damage_to_the_checkpoint_that_replaced_it` failed: the fallback and the new checkpoint then share their lowest file |
 | **Send one increment, and store the result whole** | Chosen |
 
-The source loads its checkpoint to make that increment, and the follower loads its own, applies it and writes the result. That is some 3 s for five million accounts, so the end of the archive is copied meanwhile.
+## Keeping the link busy
+
+Twenty-four million transfers are 1.75 GB of packed archive. With those that arrive meanwhile and the increments, that is 26 s at the link's budget of 80 MB/s (calculated), and nothing else may leave the link idle for long.
+These are from a small rejoin on ten saturated cores, with a build that has no link-time optimization, and three million accounts in a partition.
+
+| What would stall the copy | Measured | Change |
+|---|---|---|
+| Unpacking and checking the records | 76% of a core at 31 MB/s, so one thread could not pass 40 | Three threads unpack, while one reads and one stores |
+| The source loads its checkpoint, and the follower loads its own and writes the result | 0.5, 0.3 and 1.6 s for each partition | The end of the archive is copied meanwhile |
+| The source works out the increment | 0.6 to 0.8 s for each, while that was streamed | It is made in advance, and asked for until it is ready |
+| The logs' eighth of the budget, which they hardly use | | It is now a sixteenth |
+| The ID index | 45% of a core at 31 MB/s, and as many bytes as the archive | None. It is the next limit |
+
+The site's other two replicas copy each partition from the first, one partition later. So the last partition's copy within the site adds a sixth.

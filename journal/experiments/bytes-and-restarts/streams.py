@@ -73,7 +73,9 @@ if shown := os.environ.get("TIMELINE"):
         ]
         print(second, *cells, sep=" | ")
         print(*(it for at, it in lines if second <= at - began < second + 2), sep="", end="")
-    subprocess.run(f"grep -hE 'fetch|copied' {lab}/logs/b[12].log | cut -c12-160", shell=True, check=False)
+    subprocess.run(
+        "grep -E 'fetch|copied' b[12].log | cut -c1-3,19-160", shell=True, cwd=f"{lab}/logs", check=False
+    )
 
 load = [at for at, it in lines if "p99" in it]
 start, end = (

@@ -28,7 +28,7 @@ const SHRINKAGE_MAX: f64 = 1.0 / 4.0;
 const AT_REST: f64 = 1.0 / 32.0;
 const LEAST: f64 = 1.0 / 256.0;
 /// The part of the budget that goes to state transfers, while there are any.
-const FOR_COPIES: f64 = 7.0 / 8.0;
+const FOR_COPIES: f64 = 15.0 / 16.0;
 /// The queue is judged by the fastest round trip of this many ticks, so that a busy peer does not pass for one.
 const TICKS_COMPARED: usize = 2;
 /// The empty link is judged by the median round trip of this many ticks.

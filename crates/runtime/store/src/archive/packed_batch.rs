@@ -94,6 +94,13 @@ impl Archive {
     }
 }
 
+impl PackedBatch {
+    /// Where these bytes say that their records end. [`ReceivedBatch::checked`] ends there too, or fails.
+    pub fn claimed_end(start: ArchiveOffset, bytes: &[u8]) -> Option<ArchiveOffset> {
+        start.0.checked_add(Decoder(bytes).wide_number()?).map(ArchiveOffset)
+    }
+}
+
 impl ReceivedBatch {
     /// Unpacks the bytes of a [`PackedBatch`], and checks every record. Returns `None` unless all are valid.
     pub fn checked(start: ArchiveOffset, bytes: &[u8]) -> Option<Self> {

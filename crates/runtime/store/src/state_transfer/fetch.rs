@@ -5,33 +5,32 @@
 //! archive is appended to in the ordinary way, so whatever a crash leaves of it need only be
 //! compared, and not copied again.
 //!
-//! The checkpoint crosses the wire as one increment over this replica's own. It is stored whole, because a fallback
-//! may keep the old one, and damage to one file must not cost both. Five million accounts take about a second to load
-//! and another to store, so the end of the archive is copied meanwhile, and the link does not stand idle.
+//! The end of the archive is copied while the two sides work on the checkpoint: see `image`.
 //!
 //! Invariant: no record that this replica's own log has made is replaced, because all are confirmed before a fetch
 //! begins. If the peer lacks one, the ledger has lost a history, which the logs' samples may be too few to show.
 //!
 //! Old records are left out if the object stores have them, or if the node lets them wait for `backfill`.
 
-use std::io;
+use std::io::{self, Read};
+use std::panic::resume_unwind;
+use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ledger::{ArchiveOffset, CheckpointImage, PartitionId};
+use ledger::{ArchiveOffset, PartitionId};
 use node::disk::{Checkpoint, Done, Replayed};
 use replication::NodeId;
 
 use super::Failure::{self, Disk, Peer};
-use super::{
-    BYTES_PER_SECOND, Comparison, Holdings, Offer, Request, ask, compare, is_same, receive_records,
-    report_gaps,
-};
+use super::image::Expected;
+use super::receive::receive_range;
+use super::{Comparison, Holdings, Offer, Request, ask, compare, is_same, report_gaps};
 use crate::archive::{Archive, Gap, Generation, Remote};
-use crate::checkpoint::{Author, CheckpointFile, Header, Stack};
-use crate::control::{Control, Pacer};
+use crate::checkpoint::{Author, CheckpointFile, Header};
+use crate::control::Control;
 use crate::frame::{self, FrameReader};
-use crate::partitions::{PartitionFiles, Storage, join};
+use crate::partitions::{PartitionFiles, Storage};
 use crate::{Stream, fallback};
 
 const PROGRESS_GAP: Duration = Duration::from_millis(250);
@@ -144,11 +143,7 @@ impl Fetch<'_> {
             }
             self.copy_archive(before_loading)?;
         }
-        let Offer { header, len } = self.ask(Request::Prepare(archive.partition)).map_err(Peer)?;
-        let header = Header { since: ArchiveOffset(0), layers: 0, ..header };
-        let image = self.receive_image(&header)?;
-        self.progress.advance(len as usize);
-        let (draft, checkpoint) = self.store(header, image)?;
+        let (draft, checkpoint) = self.copy_checkpoint()?;
         if !archive.confirm_copy(draft.header.archive_end, self.generation) {
             return Err(Peer(overtaken()));
         }
@@ -159,64 +154,47 @@ impl Fetch<'_> {
         if installed { Ok(checkpoint) } else { Err(Peer(outdated())) }
     }
 
-    /// Takes the checkpoint that the source is preparing.
-    fn receive_image(&mut self, header: &Header) -> Result<CheckpointImage, Failure> {
-        let own = self.partition_files.checkpoints.newest().filter(|it| !it.is_damaged());
-        let halfway = ArchiveOffset(self.agreed.0.midpoint(header.archive_end.0));
-        let base = self.while_copying(leaving_time_to_load(header, 1).max(halfway), || {
-            let load = |own: Stack| {
-                let layers = own.layers().inspect_err(|error| own.note_damage(error)).ok()?;
-                Some((own, layers))
-            };
-            Ok(own.and_then(load))
-        })?;
-        let (own, layers) = base.unzip();
-        let since = own.as_ref().map(|it| it.header().extent()).unwrap_or_default();
-        let mut layers = layers.unwrap_or_default();
-        frame::write_value(&mut self.stream, &Request::Changes(since)).map_err(Peer)?;
-        let mut changes = FrameReader::new(&mut self.stream).map_err(Peer)?;
-        let image = layers
-            .read(&mut changes)
-            .and_then(|()| changes.finish())
-            .and_then(|()| layers.finish());
-        let image = image.map_err(Peer)?;
-        // Either side may be at fault, so the next fetch takes a whole image.
-        let distrust = |error: &_| own.iter().for_each(|it| it.note_damage(error));
-        header.check(self.progress.partition, &image).inspect_err(distrust).map_err(Peer)?;
-        Ok(image)
+    /// Also copies the rest of the archive up to it, and ends the connection.
+    fn copy_checkpoint(&mut self) -> Result<(CheckpointFile, Checkpoint), Failure> {
+        let (PartitionFiles { archive, checkpoints, .. }, control) =
+            (self.partition_files, self.control);
+        let (partition, base) =
+            (archive.partition, checkpoints.newest().filter(|it| !it.is_damaged()));
+        let since = base.as_ref().map(|it| it.header().extent()).unwrap_or_default();
+        let offer = self.ask(Request::Prepare { partition, since }).map_err(Peer)?;
+        let expected = Expected { partition, header: offer.header.clone(), base };
+        thread::scope(|scope| {
+            let (sender, changes) = mpsc::channel();
+            let store = move || expected.store(&changes, checkpoints, control);
+            let storer = thread::Builder::new().name("store-image".into());
+            let storer = storer.spawn_scoped(scope, store).map_err(Disk)?;
+            let copied = self.copy_changes(&offer, sender);
+            match (copied, storer.join().unwrap_or_else(|panic| resume_unwind(panic))) {
+                (_, Err(Disk(error))) => Err(Disk(error)),
+                (copied, stored) => copied.and(stored),
+            }
+        })
     }
 
-    /// Writes the draft of the checkpoint, and copies the rest of the archive.
-    fn store(
-        &mut self,
-        header: Header,
-        image: CheckpointImage,
-    ) -> Result<(CheckpointFile, Checkpoint), Failure> {
-        let (checkpoints, applied) = (&self.partition_files.checkpoints, header.applied.clone());
-        let pacer = Pacer::new(self.control, BYTES_PER_SECOND);
-        let stored = self.while_copying(header.archive_end, || {
-            let mut draft = checkpoints.draft(Author::Peer, header, pacer)?;
-            image.clone().write_to(&mut draft.image)?;
-            Ok((draft.finish()?, Checkpoint { applied, ledger: image.into() }))
-        })?;
+    /// The source prepares the changes during one part of the archive, and they are stored during the other.
+    fn copy_changes(&mut self, offer: &Offer, storer: Sender<Vec<u8>>) -> Result<(), Failure> {
+        let end = offer.header.archive_end;
+        let halfway = ArchiveOffset(self.agreed.0.midpoint(end.0));
+        self.copy_archive(leaving_time_to_load(&offer.header, 1).max(halfway))?;
+        while !ask::<bool>(&mut self.stream, &Request::Changes).map_err(Peer)? {
+            self.control.check().map_err(Disk)?;
+        }
+        let mut changes = Vec::new();
+        FrameReader::new(&mut self.stream)
+            .and_then(|mut it| it.read_to_end(&mut changes))
+            .map_err(Peer)?;
+        self.progress.advance(offer.len as usize);
+        // If the storer has failed, it says why.
+        drop(storer.send(changes));
+        self.copy_archive(end)?;
         // The source only logs a connection that ends without this.
         drop(frame::write_value(&mut self.stream, &Request::Close));
-        Ok(stored)
-    }
-
-    /// Does the work on another thread, while this one copies the archive.
-    fn while_copying<T: Send>(
-        &mut self,
-        to: ArchiveOffset,
-        work: impl FnOnce() -> io::Result<T> + Send,
-    ) -> Result<T, Failure> {
-        thread::scope(|scope| {
-            let worker = thread::Builder::new().name("store-image".into());
-            let worker = worker.spawn_scoped(scope, work).map_err(Disk)?;
-            let copied = self.copy_archive(to);
-            let result = join(worker).map_err(Disk)?;
-            copied.map(|()| result)
-        })
+        Ok(())
     }
 
     fn ask(&mut self, request: Request) -> io::Result<Offer> {
@@ -271,15 +249,13 @@ impl Fetch<'_> {
         let archive = &self.partition_files.archive;
         let request = Request::Archive { partition: archive.partition, from: self.agreed, to };
         frame::write_value(&mut self.stream, &request).map_err(Peer)?;
-        while self.agreed < to {
-            let batch = receive_records(&mut self.stream, self.agreed).map_err(Peer)?;
-            let appended = archive.append_copy(&batch, self.generation).map_err(Disk)?;
-            (self.generation, self.agreed) =
-                (appended.ok_or_else(|| Peer(overtaken()))?, batch.end());
-            self.progress.advance(batch.records.bytes.len());
-            self.wait_for_index().map_err(Disk)?;
-        }
-        Ok(())
+        let Self { stream, generation, agreed, progress, .. } = self;
+        receive_range(stream, *agreed..to, |batch| {
+            let appended = archive.append_copy(&batch, *generation).map_err(Disk)?;
+            (*generation, *agreed) = (appended.ok_or_else(|| Peer(overtaken()))?, batch.end());
+            progress.advance(batch.records.bytes.len());
+            wait_for_index(archive, progress).map_err(Disk)
+        })
     }
 
     /// Every step is compared, since two histories may differ in the middle and end alike.
@@ -326,19 +302,18 @@ impl Fetch<'_> {
             },
         }))
     }
+}
 
-    /// Keeps the copy from outrunning the index, unless that is itself waiting for a peer.
-    fn wait_for_index(&mut self) -> io::Result<()> {
-        let archive = &self.partition_files.archive;
-        while !archive.is_index_caught_up()
-            && !archive.has_noted_damage()
-            && !archive.needs_peers_runs()
-        {
-            self.control.pause(POLL_GAP)?;
-            self.progress.advance(0);
-        }
-        self.control.check()
+/// Keeps the copy from outrunning the index, unless that is itself waiting for a peer.
+fn wait_for_index(archive: &Archive, progress: &mut Progress) -> io::Result<()> {
+    while !archive.is_index_caught_up()
+        && !archive.has_noted_damage()
+        && !archive.needs_peers_runs()
+    {
+        progress.control.pause(POLL_GAP)?;
+        progress.advance(0);
     }
+    progress.control.check()
 }
 
 /// Tells the node how far a fetch has come, but not too often.

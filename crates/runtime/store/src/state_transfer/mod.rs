@@ -6,6 +6,8 @@
 
 mod backfill;
 mod fetch;
+mod image;
+mod receive;
 mod repair;
 mod serve;
 
@@ -17,12 +19,13 @@ use replication::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{Archive, ReceivedBatch, Remote, RunOffer};
+use crate::archive::{Archive, Remote, RunOffer};
 use crate::checkpoint::Header;
 use crate::partitions::Storage;
 use crate::{Peers, frame};
 pub use backfill::{backfill, report_gaps};
 pub use fetch::fetch;
+use receive::receive_records;
 pub use repair::repair;
 pub use serve::serve;
 
@@ -34,8 +37,9 @@ const BYTES_PER_SECOND: u64 = 80_000_000;
 enum Request {
     /// Answered with an `Option<Offer>`.
     Offer(PartitionId),
-    /// Answered with an `Option<Offer>`. The source then loads that checkpoint, while it answers other requests.
-    Prepare(PartitionId),
+    /// Answered with an `Option<Offer>`. The source then works out that checkpoint's changes since an earlier one, while
+    /// it answers other requests.
+    Prepare { partition: PartitionId, since: ImageExtent },
     /// Answered with packed steps of whole records until `to` is reached or passed, or with an empty step
     /// where the source can go no further.
     Archive { partition: PartitionId, from: ArchiveOffset, to: ArchiveOffset },
@@ -51,8 +55,8 @@ enum Request {
     Run { partition: PartitionId, salt: u64, from: u64 },
     /// Answered with `Archive::check` of up to a step of bytes, whose fingerprints have differed.
     Check { partition: PartitionId, from: ArchiveOffset, to: ArchiveOffset },
-    /// Answered with the prepared checkpoint, as the changes since an earlier one.
-    Changes(ImageExtent),
+    /// Answered with whether those changes are ready, and if so with them. They are a compressed stream within a plain one.
+    Changes,
 }
 
 /// Describes the source's archive and its index.
@@ -134,12 +138,4 @@ pub fn ask_digest(
     frame::write_value(&mut stream, &Request::Digest { partition, after: after.clone() })?;
     let digest = frame::read_value(&mut stream)?;
     frame::write_value(&mut stream, &Request::Close).map(|()| digest)
-}
-
-/// Reads one step of the answer to `Request::Archive`.
-fn receive_records(stream: &mut impl Read, start: ArchiveOffset) -> io::Result<ReceivedBatch> {
-    let batch = ReceivedBatch::checked(start, &frame::read_bytes(stream)?);
-    batch.filter(|it| it.end() > start).ok_or_else(|| {
-        io::Error::other(format!("the peer has no valid archive records from byte {}", start.0))
-    })
 }

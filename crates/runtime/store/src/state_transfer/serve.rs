@@ -2,10 +2,13 @@
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread::{self, Scope};
+use std::time::Duration;
 
-use ledger::{ArchiveOffset, CheckpointImage};
+use ledger::{ArchiveOffset, ImageExtent};
 
+use super::image::changes_since;
 use super::{BYTES_PER_SECOND, Holdings, Offer, Request};
 use crate::archive::Archive;
 use crate::checkpoint::Stack;
@@ -13,7 +16,12 @@ use crate::control::Pacer;
 use crate::files::STEP_LEN;
 use crate::frame::{self, FrameWriter};
 use crate::offload::digest;
-use crate::partitions::{Storage, join};
+use crate::partitions::Storage;
+
+/// A peer that asks for changes is told after this long that they are not ready, so that it does not time out.
+const PREPARE_WAIT: Duration = Duration::from_millis(200);
+
+type Prepared = Receiver<io::Result<Vec<u8>>>;
 
 pub fn serve(storage: &Storage, stream: impl Read + Write) -> io::Result<()> {
     thread::scope(|scope| answer(storage, stream, scope))
@@ -34,23 +42,19 @@ fn answer<'a>(
             Request::Offer(partition) => {
                 send_offer(&mut stream, partition_files(partition)?.checkpoints.newest().as_ref())?;
             }
-            Request::Prepare(partition) => {
+            Request::Prepare { partition, since } => {
+                if prepared.is_some() {
+                    return Err(io::Error::other("a checkpoint is being prepared already"));
+                }
                 let newest = partition_files(partition)?.checkpoints.newest();
                 send_offer(&mut stream, newest.as_ref())?;
-                // A peer must not have several images in this node's memory at once.
-                prepared.take().map(join).transpose()?;
-                let load = |stack: Stack| {
-                    let loader = thread::Builder::new().name("store-serve".into());
-                    loader.spawn_scoped(scope, move || load(&stack))
-                };
-                prepared = newest.map(load).transpose()?;
+                prepared = newest.map(|it| prepare(it, since, scope)).transpose()?;
             }
-            Request::Changes(since) => {
-                let loader =
-                    prepared.take().ok_or_else(|| io::Error::other("no checkpoint is prepared"))?;
-                let mut sent = FrameWriter::compressing(Paced(&mut stream, &mut pacer))?;
-                join(loader)?.write_changes(since, &mut sent)?;
-                sent.finish()?;
+            Request::Changes => {
+                let prepared = prepared
+                    .as_ref()
+                    .ok_or_else(|| io::Error::other("no checkpoint is prepared"))?;
+                send_changes(&mut stream, prepared, &mut pacer)?;
             }
             Request::Archive { partition, from, to } => {
                 let archive = &partition_files(partition)?.archive;
@@ -99,22 +103,29 @@ fn send_offer(stream: &mut impl Write, newest: Option<&Stack>) -> io::Result<()>
     frame::write_value(stream, &newest.map(offer).transpose()?)
 }
 
-/// Most accounts are in several of the stack's increments, so only the image gives each changed one once.
-fn load(checkpoint: &Stack) -> io::Result<CheckpointImage> {
-    checkpoint.image().inspect_err(|error| checkpoint.note_damage(error))
+fn prepare<'a>(
+    checkpoint: Stack,
+    since: ImageExtent,
+    scope: &'a Scope<'a, '_>,
+) -> io::Result<Prepared> {
+    let (sender, prepared) = mpsc::channel();
+    let work = move || drop(sender.send(changes_since(&checkpoint, since)));
+    thread::Builder::new().name("store-image".into()).spawn_scoped(scope, work)?;
+    Ok(prepared)
 }
 
-struct Paced<'a, 'b, W>(W, &'a mut Pacer<'b>);
-
-impl<W: Write> Write for Paced<'_, '_, W> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write_all(bytes)?;
-        self.1.spend(bytes.len()).map(|()| bytes.len())
+fn send_changes(stream: &mut impl Write, prepared: &Prepared, pacer: &mut Pacer) -> io::Result<()> {
+    let changes = match prepared.recv_timeout(PREPARE_WAIT) {
+        Err(RecvTimeoutError::Timeout) => return frame::write_value(stream, &false),
+        ended => ended.map_err(io::Error::other)??,
+    };
+    frame::write_value(stream, &true)?;
+    let mut sent = FrameWriter::new(stream)?;
+    for step in changes.chunks(STEP_LEN) {
+        sent.write_all(step)?;
+        pacer.spend(step.len())?;
     }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
-    }
+    sent.finish().map(drop)
 }
 
 fn send_records(

@@ -201,7 +201,9 @@ fn a_replica_whose_own_checkpoint_has_rotted_fetches_a_whole_image() {
     peer.fetch().unwrap();
     go_on(&source, &mut books, 21);
     flip(&peer.path("checkpoints/0"), 1_000);
-    assert!(is_same(&peer.fetch().unwrap().ledger, &books.ledger));
+    // The first fetch finds the damage, unless the scrub has.
+    let fetched = peer.fetch().or_else(|| peer.fetch()).unwrap();
+    assert!(is_same(&fetched.ledger, &books.ledger));
     assert!(is_same(&peer.restart().checkpoints[0].ledger, &books.ledger));
 }
 
