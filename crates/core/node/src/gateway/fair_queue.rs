@@ -12,7 +12,7 @@
 //! running. The cap is never below the number of the caller's own running transfers.
 //!
 //! The urgent calls do not wait behind those. A live feed needs no commit, so the concurrency limit does not apply to it.
-//! One caller's posts and voids may fill that limit a second time, and all callers' twice. They displace up to half of the
+//! Posts and voids may fill that limit twice over, and they displace up to half of the
 //! new work. Turns would not do
 //! for them: the payee of 40% of all holds would get one turn among 140, at only the gateways that it calls.
 
@@ -195,8 +195,7 @@ impl FairQueue {
         ];
         loop {
             let mut with_room = rounds.iter().filter(|(_, has_room)| *has_room);
-            let queue =
-                with_room.find_map(|&(round, _)| self.take_turn(round, limit, concurrency_min))?;
+            let queue = with_room.find_map(|&(round, _)| self.take_turn(round, concurrency_min))?;
             let CallerQueue { waiting, turns_owed, .. } = self.get(queue);
             let call = match turns_owed {
                 0 => std::iter::from_fn(|| waiting.pop_front()).find(|&call| is_pending(call)),
@@ -213,10 +212,10 @@ impl FairQueue {
     }
 
     /// Takes the queue whose turn it is out of the round.
-    fn take_turn(&mut self, round: Round, limit: usize, concurrency_min: usize) -> Option<QueueId> {
+    fn take_turn(&mut self, round: Round, concurrency_min: usize) -> Option<QueueId> {
         // Only a caller that floods is at its cap, so this search is short.
         let mut queues = self.rounds[round as usize].iter();
-        let place = queues.position(|&queue| self.has_room(queue, limit, concurrency_min))?;
+        let place = queues.position(|&queue| self.has_room(queue, concurrency_min))?;
         self.rounds[round as usize].remove(place)
     }
 
@@ -271,16 +270,10 @@ impl FairQueue {
         }
     }
 
-    fn has_room(
-        &self,
-        QueueId(caller, kind): QueueId,
-        limit: usize,
-        concurrency_min: usize,
-    ) -> bool {
+    fn has_room(&self, QueueId(caller, kind): QueueId, concurrency_min: usize) -> bool {
         let CallerQueue { running, feed_items, .. } = self.queues[caller][kind as usize];
         match kind {
-            CallKind::Transfer => true,
-            CallKind::Ending => running < limit,
+            CallKind::Transfer | CallKind::Ending => true,
             CallKind::Read | CallKind::LiveFeed => {
                 let paying =
                     |[transfers, _, endings, _]: [usize; CallKind::COUNT]| transfers + endings;
@@ -347,17 +340,13 @@ mod tests {
         let holds = enqueue(&mut fair_queue, 2, CallKind::Transfer, 2_000..3_000);
         assert_eq!(fill(&mut fair_queue, holds), LIMIT);
         let posts = enqueue(&mut fair_queue, 1, CallKind::Ending, 1_000..2_000);
-        assert_eq!(fill(&mut fair_queue, posts), LIMIT);
-        let others = [3, 4].map(|member| {
-            let posts = enqueue(&mut fair_queue, member, CallKind::Ending, 3_000..4_000);
-            fill(&mut fair_queue, posts)
-        });
-        assert_eq!(others, [LIMIT, 0]);
+        assert_eq!(fill(&mut fair_queue, posts), 2 * LIMIT);
         fair_queue.recount(holds, LIMIT, 0);
         assert_eq!(fill(&mut fair_queue, holds), LIMIT / 2);
         fair_queue.recount(holds, 1, 0);
         fair_queue.recount(posts, 1, 0);
-        assert_eq!(first_starts(&mut fair_queue, 1), [1], "a post goes before a hold");
+        enqueue(&mut fair_queue, 3, CallKind::Ending, 3_000..3_001);
+        assert_eq!(first_starts(&mut fair_queue, 3), [1, 3, 1], "posts go before holds, in turns");
     }
 
     #[test]
