@@ -91,6 +91,8 @@ These ten decisions explain the system, and are best read in this order.
 - [264 A post is sent when its hold is answered](decisions/264-timing-confirmed-payments.md)
 - [1200 Payees learn of holds from their feeds, and take their time](decisions/1200-payees-that-take-their-time.md)
 - [300 A live feed reads what is stable, and waits for nothing](decisions/300-live-feeds-read-what-is-stable.md)
+- [1261 What ends a hold goes before new work](decisions/1261-what-ends-a-hold-goes-first.md)
+- [1262 A pay or a hold in an ordered batch is quoted as a transfer](decisions/1262-ordered-pays-and-holds.md)
 - [1260 Live feeds are pushed from the records that go to the archive](decisions/1260-live-feeds-are-pushed.md)
 - [301 A post is as fast as its hold, and both cost less](decisions/301-a-post-as-fast-as-its-hold.md)
 - [1220 Holds lie in flat tables, and each pass prefetches them](decisions/1220-flat-tables-for-holds.md)
@@ -618,6 +620,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [ledger-703](bugs/ledger-703-a-slow-report-confirms-wrong-clocks.md) | One slow report confirmed a site's wrong clocks | Partly fixed |
 | [ledger-704](bugs/ledger-704-a-suspended-witness-stops-holds.md) | A witness that was suspended with both its clocks stops holds | Open |
 | [ledger-761](bugs/ledger-761-a-closed-account-was-reported-as-unblocked.md) | A closed account was reported as unblocked, and an operator's repeated block was not audited | Fixed |
+| [ledger-1260](bugs/ledger-1260-a-corrupt-quote-overflowed.md) | A corrupt quote could overflow a sum | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
