@@ -282,25 +282,62 @@ pub(crate) struct AccountTable {
 /// row behind one takes an atomic operation, which waits for every earlier write.
 enum LivePage {
     Own(Vec<Row>),
-    /// With the rows that have changed since, in the order of their places. A row there overrides the
-    /// one in the page. One overlay for all pages would stall the partition whenever it grew.
-    Shared(Page, Vec<(Place, Row)>),
+    /// One overlay for all pages would stall the partition whenever it grew.
+    Shared(Page, Overlay),
 }
 
-/// A changed row's place in its page. It is kept twice, because a search that missed the row would find
-/// an older version of it, with a check value that fits.
-#[derive(Clone, Copy)]
-struct Place([u32; 2]);
+/// The rows of a shared page that have changed. They override those in the page.
+#[derive(Default)]
+struct Overlay {
+    /// In the order of the places. They lie apart from the rows, so that a search reads few lines of the cache.
+    changes: Vec<Change>,
+    rows: Vec<Row>,
+}
 
-impl Place {
-    fn get(self, alarm: &Alarm) -> usize {
+/// A changed row's place in its page, and its place in the overlay. They are kept twice, because a search that
+/// missed the row would find an older version of it, with a check value that fits.
+#[derive(Clone, Copy)]
+struct Change([[u16; 2]; 2]);
+
+impl Change {
+    #[inline]
+    fn get(self, alarm: &Alarm) -> [usize; 2] {
         alarm.raise_unless(self.0[0] == self.0[1]);
-        self.0[0] as usize % PAGE_ROWS
+        self.0[0].map(|place| usize::from(place) % PAGE_ROWS)
     }
 }
 
-fn in_overlay(overlay: &[(Place, Row)], place: usize, alarm: &Alarm) -> Result<usize, usize> {
-    overlay.binary_search_by_key(&place, |(place, _)| place.get(alarm))
+impl Overlay {
+    /// The row's place in the overlay, or else where its change belongs.
+    #[inline]
+    fn search(&self, place: usize, alarm: &Alarm) -> Result<usize, usize> {
+        let found = self.changes.binary_search_by_key(&place, |change| change.get(alarm)[0])?;
+        Ok(usize::from(self.changes[found].0[1][1]))
+    }
+
+    #[inline]
+    fn row_mut(&mut self, place: usize, page: &[Row], alarm: &Alarm) -> &mut Row {
+        let at = self.search(place, alarm).unwrap_or_else(|before| {
+            self.changes.insert(before, Change([[place as u16, self.rows.len() as u16]; 2]));
+            self.rows.push(page[place]);
+            self.rows.len() - 1
+        });
+        &mut self.rows[at]
+    }
+
+    /// Each row with its place in the page.
+    fn iter(&self, alarm: &Alarm) -> impl Iterator<Item = (usize, Row)> {
+        let changes = self.changes.iter().map(|change| change.get(alarm));
+        changes.map(|[place, at]| (place, self.rows[at]))
+    }
+
+    /// What a search reads first, and the end to which a row would be added.
+    #[inline]
+    fn prefetch(&self) {
+        let step = 8.max(self.changes.len() / 4);
+        self.changes.iter().step_by(step).chain(self.changes.last()).for_each(prefetch);
+        self.rows.last().into_iter().for_each(prefetch);
+    }
 }
 
 #[inline]
@@ -314,7 +351,7 @@ fn unchecked_row_mut<'a>(
 
 impl LivePage {
     fn of(rows: Page) -> Self {
-        Self::Shared(rows, Vec::new())
+        Self::Shared(rows, Overlay::default())
     }
 
     /// They may be overridden.
@@ -331,7 +368,7 @@ impl LivePage {
         match self {
             Self::Own(rows) => &rows[place],
             Self::Shared(rows, overlay) => {
-                in_overlay(overlay, place, alarm).map_or_else(|_| &rows[place], |at| &overlay[at].1)
+                overlay.search(place, alarm).map_or_else(|_| &rows[place], |at| &overlay.rows[at])
             }
         }
     }
@@ -344,13 +381,7 @@ impl LivePage {
         }
         match self {
             Self::Own(rows) => &mut rows[place],
-            Self::Shared(rows, overlay) => {
-                let at = in_overlay(overlay, place, alarm).unwrap_or_else(|at| {
-                    overlay.insert(at, (Place([place as u32; 2]), rows[place]));
-                    at
-                });
-                &mut overlay[at].1
-            }
+            Self::Shared(rows, overlay) => overlay.row_mut(place, rows, alarm),
         }
     }
 
@@ -358,7 +389,7 @@ impl LivePage {
     fn own(&mut self, alarm: &Alarm) -> &mut Vec<Row> {
         if let Self::Shared(rows, overlay) = self {
             let mut rows = mem::take(Arc::make_mut(rows));
-            overlay.iter().for_each(|&(place, row)| rows[place.get(alarm)] = row);
+            overlay.iter(alarm).for_each(|(place, row)| rows[place] = row);
             *self = Self::Own(rows);
         }
         let Self::Own(rows) = self else { unreachable!("it has just been made so") };
@@ -396,9 +427,9 @@ impl AccountTable {
                 LivePage::Own(rows) => shared.pages.push(rows.clone().into()),
                 LivePage::Shared(rows, overlay) => {
                     shared.pages.push(rows.clone());
-                    shared.overlay.extend(
-                        overlay.iter().map(|&(place, row)| (first + place.get(&self.alarm), row)),
-                    );
+                    shared
+                        .overlay
+                        .extend(overlay.iter(&self.alarm).map(|(place, row)| (first + place, row)));
                 }
             }
         }
@@ -536,14 +567,24 @@ impl AccountTable {
         ids: impl Iterator<Item = AccountId> + Clone,
     ) -> [Option<RowNumber>; LOOKUPS_TOGETHER] {
         ids.clone().for_each(|id| self.index.prefetch(id));
-        let mut guesses = [None; LOOKUPS_TOGETHER];
+        let (mut guesses, mut len) = ([None; LOOKUPS_TOGETHER], 0);
+        let page_of = |RowNumber(number)| self.pages.get(number as usize / PAGE_ROWS);
         for (guess, id) in guesses.iter_mut().zip(ids) {
-            let Some(number) = self.index.guess(id) else { continue };
-            let page = self.pages.get(number as usize / PAGE_ROWS);
-            if let Some(row) = page.and_then(|page| page.rows().get(number as usize % PAGE_ROWS)) {
-                prefetch(row);
-                *guess = Some(RowNumber(number));
+            (*guess, len) = (self.index.guess(id).map(RowNumber), len + 1);
+            guess.and_then(page_of).into_iter().for_each(prefetch);
+        }
+        for page in guesses[..len].iter().filter_map(|guess| guess.and_then(page_of)) {
+            if let LivePage::Shared(rows, overlay) = page {
+                prefetch::<Vec<Row>>(rows);
+                overlay.prefetch();
             }
+        }
+        for guess in &mut guesses[..len] {
+            guess.take_if(|number| {
+                let place = number.0 as usize % PAGE_ROWS;
+                let page = page_of(*number).filter(|page| place < page.rows().len());
+                page.map(|page| prefetch(page.row(place, &self.alarm))).is_none()
+            });
         }
         guesses
     }
@@ -686,7 +727,7 @@ mod tests {
         let _checkpoint = table.share();
         table.get_to_amend(opened(1).id);
         let LivePage::Shared(_, overlay) = &mut table.pages[0] else { panic!("it is shared") };
-        overlay[0].0.0[0] ^= 1;
+        overlay.changes[0].0[0][0] ^= 1;
         table
     }
 
