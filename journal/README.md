@@ -98,6 +98,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1220 Holds lie in flat tables, and each pass prefetches them](decisions/1220-flat-tables-for-holds.md)
 - [1221 Requests are hashed a word at a time, placed once, and decided by one rule](decisions/1221-quick-checksums-and-one-debit-rule.md)
 - [1222 Under a high load, partitions execute on fixed threads](decisions/1222-partitions-on-fixed-threads.md)
+- [1223 Messages keep their copies of the steps, and what the passes still cost](decisions/1223-what-the-passes-still-cost.md)
 - [355 A hold reserves room in the accounts that it will credit](decisions/355-holds-reserve-room.md)
 - [357 A node leaves its clock's jumps out, and sites that disagree give the earlier time](decisions/357-which-clocks-to-believe.md)
 - [410 A message between machines needs two senders](decisions/410-two-machines-vouch-for-a-message.md)

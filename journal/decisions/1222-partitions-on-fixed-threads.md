@@ -10,8 +10,8 @@ which also has the lookups and the leaders' entries. Decision 231 had found no g
 ## The decision
 
 - The core hands a pass to its host if the replicas that can run it have 256 transfers' work, besides the longest. A replica that waits for a message is no longer handed over.
-- The host measures how long those passes take. It keeps them on its own thread until they fill 55% of 20 ms. It then uses three threads, and from 180% up to eight.
-  So the speed of the machine decides, and nothing spins at the usual rates.
+- The host measures the CPU time of those passes. It keeps them on its own thread until they fill 55% of 20 ms. It then uses three threads, and from 180% up to eight.
+  So the speed of the machine decides, and nothing spins at the usual rates. Our first form went by the clock, and six nodes on ten cores then woke helpers because they waited for a core.
 - A partition stays with one thread. The caller takes over the partitions of a helper that has not begun, so a machine without a spare core loses little.
 - A thread spins for 30 µs before it sleeps.
 

@@ -1,6 +1,6 @@
 # 301 A post is as fast as its hold, and both cost less
 
-**Status:** Current. With [300](300-live-feeds-read-what-is-stable.md), it fixes [ledger-73](../bugs/ledger-73-confirmed-payments-miss-their-aims.md), but for one stall with a site lost.
+**Status:** Current, but for its trees of holds, which [1220](1220-flat-tables-for-holds.md) replaces. With [300](300-live-feeds-read-what-is-stable.md), it fixes [ledger-73](../bugs/ledger-73-confirmed-payments-miss-their-aims.md), but for one stall with a site lost.
 
 ## A post that overtakes its hold
 

@@ -18,4 +18,12 @@ MIMALLOC_PURGE_DELAY=-1 cargo run --release
 | `POOL` | 0 | 1 runs the passes in the server's pool of threads, and times them by the clock |
 | `PERF` | | A file for `perf record`, which begins after the warm-up |
 
+| Patch | What it tries. [1223](../../decisions/1223-what-the-passes-still-cost.md) rejected each |
+|---|---|
+| `shared-steps.patch` | Messages share each step with the entry, by counting references |
+| `steps-as-places.patch` | Messages are lists of places in one array of the entry's steps |
+| `members-prefetch.patch` | Prefetching each posting's member's sums and feed |
+
+They apply to `3bb2dd35`, and do not bring the tests up to date.
+
 Under rules 8, the digest that it prints must not change from one commit to the next.

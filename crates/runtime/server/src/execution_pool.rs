@@ -13,6 +13,7 @@ use std::sync::{Arc, LazyLock, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use node::Chore;
+use rustix::time::{ClockId, clock_gettime};
 
 /// That is one for each partition of a usual cluster, and two to spare.
 const THREADS_MAX: usize = 8;
@@ -37,7 +38,7 @@ pub(crate) fn run_side_by_side(chores: Vec<Chore>) -> Vec<Chore> {
 /// How many threads the chores have lately called for.
 struct Demand {
     since: Instant,
-    /// The time that they have taken since then, on all threads together.
+    /// The CPU time that they have taken since then, on all threads together.
     spent: Duration,
     threads: usize,
 }
@@ -126,8 +127,13 @@ fn take<T>(list: &Mutex<Vec<T>>) -> Vec<T> {
 }
 
 fn run_each<T>(chores: Vec<T>, run: fn(T) -> T) -> Finished<T> {
-    let began = Instant::now();
-    (chores.into_iter().map(run).collect(), began.elapsed())
+    let before = cpu_time();
+    (chores.into_iter().map(run).collect(), cpu_time().saturating_sub(before))
+}
+
+/// By the clock, a node that waits for a core would seem busy, and would wake more threads to wait.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn receive<T>(channel: &mpsc::Receiver<T>) -> Option<T> {
