@@ -213,7 +213,8 @@ impl Process {
         while let Some(batch) = thread.batches.next(it.now) {
             stage.take(reading, batch);
         }
-        for scope in [Scope::Intake, Scope::Full] {
+        let intake = stage.has_epochs_to_execute().then_some(Scope::Intake);
+        for scope in intake.into_iter().chain([Scope::Full]) {
             if let Some(batch) = stage.poll(reading, it.wall_clock, scope, it.effects) {
                 self.replication.batches.push(batch, true, it);
             }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use replication::disk::Fallbacks;
 use replication::{
-    Applied, DrainState, ExecutionHealth, GroupId, LogId, NodeId, Route, Site, Topology,
+    Applied, DrainState, ExecutionHealth, GroupId, LogId, NodeId, NodeSet, Route, Site, Topology,
 };
 
 use crate::Time;
@@ -166,6 +166,11 @@ impl ReplicatorProxy {
         self.holds_group(group) && !(is_all_here && self.log(group).waiting.is_empty())
     }
 
+    /// Whether any group has a committed entry that has been handed over, and not taken.
+    pub fn has_waiting_entries(&self) -> bool {
+        self.logs.iter().any(|log| !log.waiting.is_empty())
+    }
+
     pub fn applied_position(&self, group: GroupId) -> LogId {
         self.log(group).taken
     }
@@ -287,6 +292,11 @@ impl ReplicatorProxy {
     pub fn drain_state(&self, node: NodeId) -> DrainState {
         let state = self.peers.drain_states.iter().find(|&&(of, _)| of == node);
         state.map_or(DrainState::Serving, |&(_, state)| state)
+    }
+
+    pub fn sidelined(&self) -> NodeSet {
+        let states = self.peers.drain_states.iter();
+        states.filter(|it| it.1 == DrainState::Sidelined).map(|it| it.0).collect()
     }
 
     pub fn is_listening(&self, node: NodeId, group: GroupId) -> bool {

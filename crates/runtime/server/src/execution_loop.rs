@@ -93,7 +93,7 @@ impl ExecutionLoop {
         }
         self.follow_policy();
         self.watch_the_clock(now);
-        if has_input {
+        if has_input && self.stage.has_epochs_to_execute() {
             self.iterate(Scope::Intake)?;
         }
         self.iterate(Scope::Full)?;

@@ -88,6 +88,11 @@ impl ExecutionStage {
         Ok(())
     }
 
+    /// Whether a full poll may take long, so that one with [`Scope::Intake`] should come first.
+    pub fn has_epochs_to_execute(&self) -> bool {
+        self.unfinished || self.outbox.is_apart || self.replicator.has_waiting_entries()
+    }
+
     /// Returns the time at which [`Self::poll`] is next due if no input comes.
     pub fn wake_at(&self) -> Time {
         if self.is_held_up() {
