@@ -14,15 +14,15 @@ mod comparison;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use ledger::{PartitionId, Step};
-use replication::{DrainState, Location, NodeId};
+use ledger::{Epoch, PartitionId, Step};
+use replication::{DrainState, Location, NodeId, NodeSet};
 
 use self::comparison::Comparison;
 use crate::clocks::Clocks;
 use crate::message::{Delivery, EpochGoals, Message, Progress, ReplicaProgress, Resumed, Stream};
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
-use crate::replica::Replicas;
+use crate::replica::{Replica, Replicas};
 use crate::{Time, Tuning, group};
 
 /// A replica is behind if it has not sent what another had sent this many ticks ago.
@@ -41,6 +41,9 @@ pub(crate) struct Exchange {
     /// For each partition whose nearest replica is on another node, the one that it is compared with.
     checkers: Vec<(PartitionId, NodeId)>,
     comparison: Comparison,
+    /// The leaders to which this node is the nearest other replica, and the epoch that it last told them of.
+    confirms_to: NodeSet,
+    confirmed: Epoch,
 }
 
 #[derive(Default)]
@@ -145,8 +148,32 @@ impl Exchange {
         let may_outrun = is_the_only_whole_machine(outbox.me, replicator);
         replicas.values_mut().for_each(|replica| replica.may_outrun_its_peers = may_outrun);
         let changed = self.choose_nearest(replicas, replicator, outbox);
-        self.send_progress(replicas, replicator, clocks, tuning, outbox);
+        self.confirms_to = leaders_to_confirm(replicas, replicator, outbox);
+        let everyone = replicator.topology().nodes().collect();
+        self.send_progress(everyone, replicas, replicator, clocks, tuning, outbox);
         changed
+    }
+
+    /// Reports each epoch to the nearest leaders at once, while payments are under way. A payee learns of a hold
+    /// only once its epoch is stable, and that needs a confirmation, which would otherwise wait for a tick.
+    pub fn confirm_results(
+        &mut self,
+        replicas: &Replicas,
+        replicator: &ReplicatorProxy,
+        clocks: &mut Clocks,
+        tuning: &Tuning,
+        outbox: &mut Outbox,
+    ) {
+        if self.confirms_to.is_empty() || replicator.holds_lost_commits() {
+            return;
+        }
+        let ledgers = || replicas.values().map(Replica::ledger);
+        let finished = ledgers().map(|it| it.epoch()).min().unwrap_or_default();
+        if std::mem::replace(&mut self.confirmed, finished) != finished
+            && ledgers().any(|it| it.hold_count() > 0)
+        {
+            self.send_progress(self.confirms_to, replicas, replicator, clocks, tuning, outbox);
+        }
     }
 
     fn choose_nearest(
@@ -204,6 +231,7 @@ impl Exchange {
 
     fn send_progress(
         &mut self,
+        receivers: NodeSet,
         replicas: &Replicas,
         replicator: &ReplicatorProxy,
         clocks: &mut Clocks,
@@ -217,7 +245,11 @@ impl Exchange {
         let is_data_peer = |&node: &NodeId| {
             node != me && topology.location(node) != Location::Witness && replicator.is_alive(node)
         };
-        for node in topology.nodes().filter(is_data_peer).filter(|&it| replicator.may_report_to(it))
+        for node in topology
+            .nodes()
+            .filter(|&it| receivers.has(it))
+            .filter(is_data_peer)
+            .filter(|&it| replicator.may_report_to(it))
         {
             let nearest = (0..).map(PartitionId).zip(&outbox.nearest);
             let answers_from: Vec<_> =
@@ -256,6 +288,21 @@ impl Exchange {
             }
         }
     }
+}
+
+/// The leaders of this node's partitions that have no nearer replica which has caught up.
+fn leaders_to_confirm(
+    replicas: &Replicas,
+    replicator: &ReplicatorProxy,
+    outbox: &Outbox,
+) -> NodeSet {
+    let leader_if_nearest = |&partition: &PartitionId| {
+        let leader = outbox.leader(partition).filter(|&it| it != outbox.me)?;
+        let others = replicator.topology().replicas_by_distance(leader, group(partition));
+        let is_fit = |&it: &NodeId| it != leader && replicator.is_caught_up(it, group(partition));
+        (others.into_iter().find(is_fit)? == outbox.me).then_some(leader)
+    };
+    replicas.keys().filter_map(leader_if_nearest).collect()
 }
 
 /// Whether this node holds every partition, while each other working one lacks some. The others believe a

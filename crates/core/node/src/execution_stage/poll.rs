@@ -135,6 +135,13 @@ impl ExecutionStage {
         self.unfinished =
             replica::execute(replicas, replicator, &config.tuning, self.run_side_by_side, outbox)?;
         self.exchange.deliver(replicas, outbox);
+        self.exchange.confirm_results(
+            replicas,
+            replicator,
+            &mut self.clocks,
+            &config.tuning,
+            outbox,
+        );
         self.start_fetches();
         Ok(())
     }
