@@ -1,8 +1,8 @@
 //! An epoch that has finished here, until its receipt has committed.
 //!
 //! Packing the receipt and reading it back take a tenth of an epoch's work, and no answer depends on
-//! them. So a leader may have another thread do both, through a [`ReceiptPacking`]. Whichever thread
-//! packs a receipt, its bytes are the same.
+//! them. So a leader may have another thread do both, through a [`ReceiptPacking`]. That thread
+//! compresses it too. Execution does not, because it packs a large receipt only when cores are short.
 //!
 //! Invariant: the packed bytes get their CRC before they are read back. A bit that flips at any time
 //! before the entry is encoded therefore fails either the seal or the CRC.
@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use model::PartitionId;
 
 use crate::executor::mailboxes::Received;
-use crate::messages::consumed::Consumed;
+use crate::messages::consumed::{Consumed, Effort};
 use crate::messages::receipt::{EpochChecksums, Seal};
 use crate::{Epoch, Receipt};
 
@@ -41,7 +41,7 @@ impl ReceiptPacking {
     /// Does nothing if the receipt has been packed or logged meanwhile.
     pub fn run(self) {
         if let Some(finished) = self.0.upgrade() {
-            finished.packed();
+            finished.packed(Effort::Compress);
         }
     }
 }
@@ -67,21 +67,21 @@ impl FinishedEpoch {
     }
 
     pub fn receipt(&self) -> &Receipt {
-        &self.packed().receipt
+        &self.packed(Effort::Pack).receipt
     }
 
     /// Whether the receipt says what this replica did in the epoch.
     pub fn is_proved_by(&self, receipt: &Receipt) -> bool {
-        self.packed().crc == Some(receipt.crc())
+        self.packed(Effort::Pack).crc == Some(receipt.crc())
     }
 
     /// It does not wait for a thread that has begun the work, because that may have lost its core.
-    fn packed(&self) -> &Packed {
+    fn packed(&self, effort: Effort) -> &Packed {
         if let Some(packed) = self.packed.get() {
             return packed;
         }
         let Self { epoch, checksums, partition, ref received, seal, .. } = *self;
-        let messages = Consumed::pack(received.times, received.foreign(partition));
+        let messages = Consumed::pack(received.times, received.foreign(partition), effort);
         let receipt = Receipt { epoch, checksums, messages };
         let crc = receipt.crc();
         let crc = (receipt.seal(partition) == Some(seal)).then_some(crc);

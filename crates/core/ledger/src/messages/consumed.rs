@@ -1,7 +1,7 @@
 //! The body of a receipt: what a partition took from the others in an epoch.
 //!
 //! These bodies are most of a log, so they are packed. Transfers are [`Rows`], and a vote or a verdict
-//! that has its usual value takes a bit or less. A body with many steps is compressed too. Every message is read
+//! that has its usual value takes a bit or less. A body with many steps may be compressed too. Every message is read
 //! back exactly as it was sent.
 
 use model::encoding::{Decoder, encode};
@@ -23,6 +23,13 @@ const COMPRESSED: [u8; 2] = [0x81, 0];
 /// A shorter list whose values are all usual is stored as its length.
 const SHORT_LIST: usize = 64;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Effort {
+    Pack,
+    /// It takes twice as long.
+    Compress,
+}
+
 #[derive(Debug, PartialEq)]
 pub(crate) struct Consumed {
     pub times: Times,
@@ -34,6 +41,7 @@ impl Consumed {
     pub fn pack<'a>(
         times: Times,
         messages: impl Iterator<Item = (PartitionId, &'a SharedBody)>,
+        effort: Effort,
     ) -> Vec<u8> {
         let (mut bytes, mut rows) = (Vec::with_capacity(256), Rows::default());
         encode(&(PACKED, times), &mut bytes);
@@ -55,7 +63,10 @@ impl Consumed {
             pack_transfers(body, &mut rows, &mut bytes);
         }
         // Rows have little left that repeats.
-        if has_steps && let Some(compressed) = compression::compress(&bytes[header_len..]) {
+        if effort == Effort::Compress
+            && has_steps
+            && let Some(compressed) = compression::compress(&bytes[header_len..])
+        {
             bytes[..COMPRESSED.len()].copy_from_slice(&COMPRESSED);
             bytes.splice(header_len.., compressed);
         }
@@ -206,8 +217,9 @@ mod tests {
             let body = Body::Requests(Requests { steps, ..Requests::default() }).into();
             Consumed { times, messages: vec![(PartitionId(1), body)] }
         };
-        let pack =
-            |it: &Consumed| Consumed::pack(times, it.messages.iter().map(|it| (it.0, &it.1)));
+        let pack = |it: &Consumed| {
+            Consumed::pack(times, it.messages.iter().map(|it| (it.0, &it.1)), Effort::Compress)
+        };
         for (kinds, copies, form) in [(2, 2, PACKED), (8, 4, COMPRESSED), (1, 9_000, PACKED)] {
             let packed = pack(&consumed(kinds, copies));
             assert!(packed.starts_with(&form), "{kinds} steps, {copies} times");
@@ -236,7 +248,8 @@ mod tests {
             let credits = ids[1..].iter().map(Option::is_some).collect();
             let body = Body::Verdicts(Verdicts { ids, credits, ..Verdicts::default() }).into();
             let times = Times { greatest: Timestamp(128), sum: u64::MAX };
-            let packed = Consumed::pack(times, [(PartitionId(u16::MAX), &body)].into_iter());
+            let packed =
+                Consumed::pack(times, [(PartitionId(u16::MAX), &body)].into_iter(), Effort::Pack);
             let messages = vec![(PartitionId(u16::MAX), body)];
             assert_eq!(Consumed::unpack(&packed), Some(Consumed { times, messages }));
             assert_eq!(Consumed::times_in(&packed), Some(times));

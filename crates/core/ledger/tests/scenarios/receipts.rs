@@ -8,6 +8,7 @@ use meridian_ledger::{
 
 use crate::bank::Phase::{self, Requests, Verdicts, Votes};
 use crate::bank::{ADMIN, Bank, DEDUP_WINDOW, Hop, transfer};
+use crate::payments::hold;
 use crate::replica::Replica;
 
 const DEBIT: PartitionId = PartitionId(1);
@@ -57,6 +58,25 @@ fn a_partitions_state_answers_and_archive_follow_from_its_own_log() {
         assert_eq!(alone.archive, bank.replica(partition).archive);
         assert_eq!(alone.events, bank.replica(partition).events);
     }
+}
+
+#[test]
+fn receipts_that_another_thread_has_compressed_pass_their_check_and_replay_alone() {
+    let logged_bytes = [false, true].map(|is_packed_aside| {
+        let mut bank = Bank::with_payments(&[(1_000, 0), (0, 0)]);
+        (1..200).for_each(|id| bank.send_step(bank.first(hold(id, 1, &[(2, 3)]))));
+        let epoch = bank.run_epoch();
+        let executor = &bank.replica(CREDIT).executor;
+        let packing = executor.receipt_packing(epoch).filter(|_| is_packed_aside);
+        std::thread::scope(|scope| _ = scope.spawn(|| packing.map(|it| it.run())));
+        let receipt = executor.receipt(epoch).unwrap();
+        assert_eq!(executor.check_receipt(&receipt), Ok(()));
+        bank.finish();
+        let alone = replay(&bank, CREDIT, &bank.logs[CREDIT.index()]).unwrap();
+        assert_eq!(alone.archive, bank.replica(CREDIT).archive);
+        receipt.len_in_bytes()
+    });
+    assert!(logged_bytes[1] < logged_bytes[0] / 2, "{logged_bytes:?}");
 }
 
 #[test]
