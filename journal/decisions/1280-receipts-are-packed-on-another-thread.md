@@ -22,8 +22,8 @@ The measurement is a profile of a lab on ten busy cores, at 15,000 payments a se
 ## How it works
 
 A finished epoch holds its messages and an empty cell. A leader hands out a weak reference to it, and goes on. When it next makes an entry, it takes the
-receipts whose cells are full, and leaves the rest for a later entry. After a tick it stops waiting, and fills the cell itself. The bytes are the same either way,
-so the other thread decides only when a receipt is logged. The simulator drops a tenth of the packings.
+receipts whose cells are full, and leaves the rest for a later entry. After a tick it stops waiting, and fills the cell itself. The messages are the same either way,
+so the other thread decides only when a receipt is logged, and how small it is. The simulator drops a tenth of the packings.
 
 A small epoch is packed in place, since a wake-up costs more. Nothing waits on a lock: if both threads pack a receipt, the first result is kept.
 
@@ -37,9 +37,22 @@ That thread has time to spare, so it also compresses a body with steps, from 1 K
 | **And `zstd` at level 1** | **203** | **6.7** |
 
 At 12,000 payments a second a fifth of those bytes were in bodies too small to compress. Offline, large bodies shrank to 0.63 at level -1, 0.58 at level 1 and 0.57 at level 3.
+Execution never compresses. Our first version did when it gave up waiting, which doubled its cost for a receipt just when cores were short.
 Plain transfers' rows [hardly shrink](182-pack-receipts-and-keep-their-bodies.md), and are left alone. A replica that keeps up never reads a body. A replay pays about 0.6 µs a payment.
 
 **Commands are not compressed.** They would shrink from about 180 bytes to 120. But the leader would spend 1.5 µs a payment before the entry could leave, and every node 0.5 before it could execute it.
+
+## Confirmations
+
+A leader logs a receipt only once another replica has reported the same digest, and reports left on ticks of 10 ms. While any hold is open, the leader's nearest replica now also reports
+after each epoch. In two alternating pairs of runs at 4,000 payments a second, a hold reached the payee's feed this long after its answer:
+
+| | Difference of the p50s, ms | Of the p99s |
+|---|---|---|
+| On ticks | 10.0, 11.0 | 13.6, 14.1 |
+| **After each epoch too** | **9.1, 10.0** | **12.2, 13.9** |
+
+We had expected more. Five peers' ticks fall at different times, so one came every 2 ms already. The rest is the receipt's own epoch.
 
 ## The check keeps its effect
 

@@ -33,12 +33,14 @@ form of every Raft message, for the times when the groups' leaders or terms diff
 
 Together, in two alternating pairs of runs at 6,000 a second, they took the median from 5.64 and 5.21 ms to 5.27 and 5.01, and all CPU from 4.44 and 4.40 cores to 4.42 and 4.18.
 
+Later, execution stopped polling twice in a turn that has no epoch to execute, and a leader stopped computing its pace while no epoch is wanted. In two more pairs, a transfer's CPU fell from 723 and 715 µs to 709 and 688.
+
 A learner can do nothing with an entry until it commits, and that needs the very acknowledgement with which the entry now arrives. If the voter's disk stalls, the learner must
 take its place in the quorum. It then has the entry from the other voter's acknowledgement, or after the 1.5 ms. The holding is the link's, so to the core it is a delay in the network.
 
 ## What was rejected
 
-Longer epochs buy 1 µs of CPU for 0.03 ms of the median ([190](190-pacing-epochs-and-wake-ups.md)). An idea that trades no better than that is not worth its code. None of these was built, and their gains are calculated, for 40,000 a second.
+Longer epochs buy 1 µs of CPU for 0.03 ms of the median ([190](190-pacing-epochs-and-wake-ups.md)). An idea that trades no better than that is not worth its code. Only the last was built. The others' gains are calculated, for 40,000 a second.
 
 | Idea | Gain, µs | Why not |
 |---|---|---|
@@ -46,3 +48,4 @@ Longer epochs buy 1 µs of CPU for 0.03 ms of the median ([190](190-pacing-epoch
 | Acknowledgements within the leader's site wait for the next append or command | 2 | They may wait only for the link's round trip less their own fsync, and a timer replaces the packet when nothing follows |
 | A learner takes a neighbour's word for a commit, in place of four acknowledgements | 4 | One more hop for a third of the calls, and a second node to trust about commits |
 | One voter acknowledges for its whole site | 5 | One more hop in every commit, and a stall of that voter stalls both |
+| Execution yields to replication between taking commands and executing an epoch | None | It was in the second two pairs, and the median did not move: 5.39 and 5.36 ms before, 5.55 and 5.39 with it. Few commands arrive in the same turn as a commit |

@@ -1,5 +1,10 @@
 //! Scripts for a follower that reads only when its node wakes it. `readers` checks each of its pages.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use node::Message;
+
 use super::payments::{begin, begin_payments_and_quiesce};
 use super::scripts;
 use crate::clock::ms;
@@ -15,7 +20,33 @@ scripts![
     follower_that_stalls_catches_up_from_the_archive_and_then_needs_it_no_more,
     follower_of_a_lone_site_is_woken_for_each_hold,
     follower_misses_nothing_that_its_node_takes_from_a_peers_checkpoint,
+    leaders_neighbour_confirms_epochs_between_its_ticks_only_while_a_hold_is_open,
 ];
+
+fn leaders_neighbour_confirms_epochs_between_its_ticks_only_while_a_hold_is_open(
+    world: &mut World,
+) {
+    begin_payments_and_quiesce(world);
+    let further_reports = |world: &mut World| {
+        let count = Rc::new(Cell::new(0));
+        let counted = count.clone();
+        world.hold(move |packet| {
+            if matches!(packet.message, Message::Progress(..)) {
+                let [near, other] = [A2, A3].map(|from| i32::from(packet.goes(from, A1)));
+                counted.update(|count| count + near - other);
+            }
+            false
+        });
+        (0..40).for_each(|_| world.pay_until_settled(A1));
+        count.get()
+    };
+    world.run(ms(2_000));
+    let without_a_hold = further_reports(world);
+    begin(world, 0, &[(1, 1)], 60);
+    let with_a_hold = further_reports(world);
+    check!(with_a_hold >= 30, "a2 has sent only {with_a_hold} more reports than a3");
+    check!(without_a_hold < 15, "a2 has sent {without_a_hold} more reports without a hold");
+}
 
 fn follow_the_payee(world: &mut World, gateway: Nodes) {
     world.follow_live(owner(party(1)), 5, Some(gateway.id()));
