@@ -158,7 +158,7 @@ impl ExecutionStage {
     fn propose(&mut self) -> Result<(), Halt> {
         for replica in self.replicas.values_mut() {
             replica.reconcile_role(&self.replicator);
-            replica.note_turnaround(&self.replicator, self.outbox.now);
+            replica.note_turnaround(self.outbox.now);
             self.exchange.goals.raise(replica.goals());
         }
         let now = self.outbox.now;
