@@ -76,14 +76,20 @@ impl Merge {
     }
 }
 
+#[inline]
 fn take_least(cursors: &mut [Cursor], inputs: &[&Run]) -> io::Result<Option<Entry>> {
-    for (cursor, run) in cursors.iter_mut().zip(inputs) {
+    // A branch for each comparison would be mispredicted half of the time.
+    let (mut least, mut chosen) = (u128::MAX, 0);
+    for (place, (cursor, run)) in cursors.iter_mut().zip(inputs).enumerate() {
         while cursor.peek().is_none() && !cursor.unread_pages.is_empty() {
             cursor.read = run.read_entries(&mut cursor.unread_pages)?.into_iter();
         }
+        let next =
+            cursor.peek().map_or(u128::MAX, |it| u128::from(it[0]) << 64 | u128::from(it[1]));
+        chosen = std::hint::select_unpredictable(next < least, place, chosen);
+        least = least.min(next);
     }
-    let live = cursors.iter_mut().filter(|cursor| cursor.peek().is_some());
-    Ok(live.min_by_key(|cursor| cursor.peek()).and_then(|cursor| cursor.read.next()))
+    Ok(cursors[chosen].read.next())
 }
 
 impl Cursor {

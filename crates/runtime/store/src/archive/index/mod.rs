@@ -13,6 +13,7 @@
 //! thread reads the rest back from the segments.
 
 mod copy;
+mod entries;
 mod filter;
 mod marks;
 mod merge;
@@ -142,7 +143,7 @@ impl Index {
     /// Whether two IDs have the same hash, so that a search for one rightly leads to the other.
     pub fn collides(&self, one: StepKey, other: StepKey) -> bool {
         let runs = self.runs.read();
-        runs.hash(one) == runs.hash(other)
+        entries::shortened(runs.hash(one)) == entries::shortened(runs.hash(other))
     }
 
     /// An offset below which the ID has no decision, if it is not in the memtable and

@@ -146,23 +146,52 @@ fn a_cut_keeps_the_runs_before_it_and_no_other() {
 
 #[test]
 fn hashes_that_are_equal_or_crowd_one_page_are_all_found() {
-    for first in [0, u64::MAX / 2, u64::MAX - 9] {
+    // A page has room for about 2,000 of these.
+    const EQUAL: u64 = 1_700;
+    for first in [0, u64::MAX / 2, u64::MAX - (9 << 8)] {
         let dir = TempDir::new().unwrap();
         let header = Header {
             key: [0; 2],
-            span: ArchiveOffset(0)..ArchiveOffset(1),
-            ids: 1_020,
+            span: ArchiveOffset(0)..ArchiveOffset(6 * EQUAL),
+            ids: 6 * EQUAL,
             ..Header::default()
         };
         let mut draft = Draft::begin(dir.path(), header).unwrap();
-        (0..1_020).for_each(|number| draft.push([first + number / 170, number]).unwrap());
+        (0..6 * EQUAL).for_each(|it| draft.push([first + ((it / EQUAL) << 8), it]).unwrap());
         let run = draft.finish(dir.path()).unwrap();
         for step in 0..8 {
-            let mut found = Vec::new();
-            run.search(first + step, &mut found).unwrap();
-            assert_eq!(found, Vec::from_iter((step * 170..1_020).take(170).map(ArchiveOffset)));
+            let (mut found, positions) = (Vec::new(), step * EQUAL..6 * EQUAL);
+            run.search(first + (step << 8), &mut found).unwrap();
+            assert_eq!(found, Vec::from_iter(positions.take(EQUAL as usize).map(ArchiveOffset)));
         }
     }
+}
+
+#[test]
+fn an_id_takes_under_twelve_bytes_in_a_small_run_and_in_a_large_one() {
+    for ids in [80_000, 2_000_000] {
+        let (dir, at) = (TempDir::new().unwrap(), |number: u64| ArchiveOffset(186 * number));
+        let (runs, decisions) = (open(&dir), (0..ids).map(|it| (key(it.into()), at(it))));
+        runs.add(decisions.clone(), at(ids), Timestamp(0)).unwrap();
+        let len = files(&dir)[0].metadata().unwrap().len();
+        assert!(len < 12 * ids, "{len} bytes");
+        decisions.step_by(101).for_each(|(id, at)| assert_eq!(runs.search(id).unwrap().0, [at]));
+    }
+}
+
+/// The run was written by the last release before entries were packed, with the first IDs of `grow`.
+#[test]
+fn a_run_of_an_earlier_release_is_searched_as_it_is_and_merged_with_packed_ones() {
+    let dir = TempDir::new().unwrap();
+    let old = dir.path().join(format!("{:016}-{RUN_IDS:016}.run", 0));
+    std::fs::write(&old, include_bytes!("unpacked.run")).unwrap();
+    let runs = open(&dir);
+    while old.exists() {
+        expect_exactly(&runs, runs.through().0.max(RUN_IDS));
+        grow(&runs, u64::MAX);
+    }
+    assert!(runs.through().0 > RUN_IDS);
+    expect_exactly(&runs, runs.through().0);
 }
 
 thread_local! {
