@@ -17,11 +17,23 @@ pub(crate) struct WorkerPool {
     bytes_total: u64,
     bytes_done: AtomicU64,
     failure: OnceLock<anyhow::Error>,
+    remark: OnceLock<String>,
 }
 
 impl WorkerPool {
     pub fn new(task: &'static str, bytes_total: u64) -> Self {
-        Self { task, bytes_total, bytes_done: 0.into(), failure: OnceLock::new() }
+        Self {
+            task,
+            bytes_total,
+            bytes_done: 0.into(),
+            failure: OnceLock::new(),
+            remark: OnceLock::new(),
+        }
+    }
+
+    /// Adds this to every later report of progress, unless there is a remark already.
+    pub fn remark(&self, remark: String) {
+        self.remark.get_or_init(|| format!("; {remark}"));
     }
 
     /// Records progress. Fails if another worker has failed, so that all workers stop.
@@ -49,7 +61,8 @@ impl WorkerPool {
             while !workers.iter().all(|worker| worker.is_finished()) {
                 let [done, total] =
                     [self.bytes_done.load(Relaxed), self.bytes_total].map(|it| it / 1_000_000);
-                progress(&format!("{}: {done} of {total} MB", self.task));
+                let remark = self.remark.get().map_or("", String::as_str);
+                progress(&format!("{}: {done} of {total} MB{remark}", self.task));
                 thread::sleep(PROGRESS_INTERVAL);
             }
             workers

@@ -83,6 +83,7 @@ pub use request::{
 };
 pub use stored::checkpoint::{CheckpointImage, ImageExtent, ImageLayers};
 pub use stored::cut::{BackupCut, StandbyCut};
+pub use verify::clues::{Clue, Leads};
 pub use verify::proof::Proof;
 pub use watermark::{Uploaded, Watermark};
 

@@ -5,6 +5,7 @@
 //! replicas of one partition yield the same image. Unlike a cut-off, this leaves no trace that a
 //! member could see.
 
+pub(crate) mod clues;
 pub(crate) mod payments;
 pub(crate) mod proof;
 mod repeats;

@@ -13,6 +13,7 @@ use model::{
 };
 
 use crate::books::holds::{AccountSums, Holds};
+use crate::verify::clues::{Kind, Search};
 
 /// How many returns are checked in one reading. Two such sets take about 250 MB.
 const RETURNS_MAX: usize = 1 << 22;
@@ -71,15 +72,24 @@ impl Returns {
         Self { room: RETURNS_MAX, sought, gathered, gathered_below, unfounded }
     }
 
-    pub fn take_record(&mut self, record: &Record, at: ArchiveOffset, key: &Placement) {
+    pub fn take_record(
+        &mut self,
+        record: &Record,
+        at: ArchiveOffset,
+        key: &Placement,
+        search: &mut Search,
+    ) {
         let hash = |earlier: StepDigest, number: u8, rest: Payment| {
             key.hash_encoded(&(earlier, number, rest))
         };
-        if !self.sought.is_empty()
+        if (search.gives_clues() || !self.sought.is_empty())
             && let Some(earlier) = record.decision()
             && let Ok(rest) = earlier.returnable()
         {
-            self.sought.remove(&hash(earlier.digest(key), earlier.next_number(), rest));
+            let offered = hash(earlier.digest(key), earlier.next_number(), rest);
+            if search.includes(Kind::Offer, || offered) {
+                self.sought.remove(&offered);
+            }
         }
         if let Record::StepDecided(StepDecision { step, .. }) = record
             && let StepAction::Return { label, left, previous } = step.action
@@ -89,8 +99,10 @@ impl Returns {
             self.gathered_below = ArchiveOffset(at.0 + 1);
             let legs = Leg { amount: left, ..step.payment.legs.first() }.into();
             let rest = Payment { legs, ..step.payment };
-            let rival = self.gathered.insert(hash(previous, label.number, rest), rest.debit);
-            if rival.is_some() || !step.is_well_formed() {
+            let needed = hash(previous, label.number, rest);
+            let has_rival = search.includes(Kind::Need, || needed)
+                && self.gathered.insert(needed, rest.debit).is_some();
+            if has_rival || !step.is_well_formed() {
                 self.unfounded.get_or_insert(rest.debit);
             }
         }
@@ -138,7 +150,7 @@ mod tests {
             let (mut returns, mut readings) = (Returns { room: 2, ..Returns::new() }, 0);
             while readings == 0 || returns.end_reading() {
                 for (at, record) in (0..).map(ArchiveOffset).zip(&archive) {
-                    returns.take_record(record, at, &key);
+                    returns.take_record(record, at, &key, &mut Search::All);
                 }
                 readings += 1;
             }

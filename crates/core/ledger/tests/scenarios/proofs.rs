@@ -7,13 +7,28 @@ use meridian_ledger::{
 
 use crate::bank::{Bank, Hop, Phase, account, transfer};
 
+/// Every proof is also made by way of clues, which must give the same evidence after one reading unless they give leads.
 pub fn prove(sample: VerifyImage, archive: &[u8]) -> Result<Evidence, DamagedRecord> {
-    let mut proof = Proof::begin(sample.image, || {});
-    while let Some(range) = proof.wanted() {
-        proof.read(&archive[range.start as usize..archive.len().min(range.end as usize)])?;
-    }
-    let evidence = proof.finish();
+    let begin = || Proof::begin(sample.image.clone(), || {});
+    let run = |mut proof: Proof| {
+        let (mut clues, mut readings) = (Vec::new(), 0);
+        while let Some(range) = proof.wanted() {
+            proof.read(&archive[range.start as usize..archive.len().min(range.end as usize)])?;
+            clues.extend(proof.take_clues());
+            readings += u32::from(range.start == 0);
+        }
+        Ok((proof.finish(), clues, readings))
+    };
+    let (evidence, ..) = run(begin())?;
     assert_eq!(evidence.ids_per_sample, 1, "an earlier release would call this replica wrong");
+    let ((mut by_clues, mut clues, readings), mut leads) =
+        (run(begin().giving_clues())?, meridian_ledger::Leads::default());
+    leads.add_among(&mut clues);
+    if !leads.is_empty() {
+        assert!(!evidence.discrepancies.is_empty(), "a sound archive has given a lead");
+        by_clues = run(begin().following(leads))?.0;
+    }
+    assert!(readings <= 1 && by_clues == evidence, "{by_clues:?} after {readings} readings");
     Ok(evidence)
 }
 
