@@ -2,11 +2,12 @@
 
 use std::fs;
 
-use ledger::ArchiveOffset;
+use ledger::{ArchiveOffset, PartitionId};
 use meridian_store::Error;
-use node::disk::{Job, LookupResult};
+use node::disk::{Done, Job, LookupResult};
 
 use crate::archive::sample;
+use crate::books::Books;
 use crate::fetching::newcomer_at;
 use crate::machine::{
     FIRST_PACKED, FIRST_PLAIN, Machine, PARTITION, cut, flip, identity, len_of, overwrite,
@@ -47,6 +48,28 @@ fn the_archive_of_an_earlier_release_is_continued_and_not_rewritten() {
     let place = |at| meridian_store::place_in_archive(&machine.path(""), PARTITION, at).0;
     assert_eq!(place(decisions[4_000].1), machine.path(FIRST_PLAIN));
     assert_eq!(place(decisions[5_010].1), machine.path(FIRST_PACKED));
+}
+
+/// So much arrives at once that several threads share it.
+#[test]
+fn a_burst_for_several_partitions_is_appended_in_order_and_before_their_checkpoints() {
+    let partitions = [0, 1, 2, 3].map(PartitionId);
+    let (machine, mut all) = (Machine::founder(&partitions), partitions.map(Books::new));
+    let batches = all.each_mut().map(|books| {
+        let opened = books.open(100);
+        Vec::from_iter([opened].into_iter().chain((0..20).map(|_| books.settle(1_000).0)))
+    });
+    for round in 0..batches[0].len() {
+        for (&partition, batches) in partitions.iter().zip(&batches) {
+            machine.submit(Job::Archive(partition, batches[round].clone().into()));
+        }
+    }
+    all.iter().for_each(|books| machine.submit(books.checkpoint(10)));
+    all.iter().for_each(|_| assert!(matches!(machine.next(), Ok(Done::Checkpointed { .. }))));
+    for (partition, batches) in partitions.into_iter().zip(batches) {
+        let stored = meridian_store::read_archive(&machine.path(""), partition, 0..1 << 25);
+        assert!(stored.unwrap().into_iter().eq(batches.into_iter().flat_map(|it| it.bytes)));
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Copies a peer's runs. They are an eighth of the packed archive's size, and need no merging, so a new replica can
+//! Copies a peer's runs. They are a seventh of the packed archive's size, and need no merging, so a new replica can
 //! tell new IDs from old ones long before it has the old records.
 //!
 //! Invariant: a run is given and taken only if all that it covers is confirmed, on both sides. It must follow
