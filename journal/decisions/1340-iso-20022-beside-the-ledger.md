@@ -55,6 +55,10 @@ On a busy machine, a relay with an empty disk copied 60,000 messages in 4.5 s. E
 ## What was checked
 - **Faults.** `iso20022 bench --mixed` ran for 30 s while gateways were killed and frozen, a relay was wiped and frozen, and a site was killed with its relay. There was no violation in 30,000 payments at 1,000/s, nor in 60,000 at 2,000/s.
   The second run had 63 `FF10`. Its site was killed a second after the other relay had started with an empty disk, which is the likely cause. Its inboxes were up to 5 s behind, on ten busy cores. CI runs the same test at 100/s.
+- **Open: an inbox can fall far behind while faults keep coming.** A third such run, at 2,000/s on later code and an overloaded machine, had no violation either. But its inboxes were up to 11 s behind, and the time-out was 5 s.
+  So about 18,000 of its 60,000 payments expired although their payee would have answered. It also had 77 `FF10` and 54 stand-ins. The cause was not found.
+  Without faults, the same load reached the payee within 0.3 s, and a new gateway read a backlog at 16,000 messages a second.
+  The first suspects are that a page waits for its slowest fetch and for its recalls' lookups, and that each member has only four reads at a relay at once.
 - **The tests.** Fifteen planted bugs were each caught, among them a return's ID that differed between gateways, lost postings in the inbox, and each check of a message against its hold.
 - **Forms.** Nine public Fedwire and RTP samples got the right answers, with their IDs made to match where they had to follow each other. All output of the tests validates against ISO's schemas, by `testing/check_iso20022.sh`.
 - **Not checked:** a power loss under a relay. A trace shows the fsync before the answer, and the rest is SQLite's.
