@@ -135,6 +135,7 @@ These ten decisions explain the system, and are best read in this order.
 - [259 Time-ordered IDs leave the index for a table in each object](decisions/259-time-ordered-ids-leave-the-index.md)
 - [260 A start looks only at recent segments](decisions/260-a-start-looks-only-at-recent-segments.md)
 - [1300 The archive is packed in blocks of 16 KiB, by a codec without tables](decisions/1300-packed-archive.md)
+- [1302 The ID index packs its entries, and keeps its merges](decisions/1302-index-entries-of-eight-bytes.md)
 - [291 The archive keeps up on a slow disk](decisions/291-the-archive-keeps-up-on-a-slow-disk.md)
 - [307 A deletion needs only the newest checkpoint](decisions/307-a-deletion-needs-only-the-newest-checkpoint.md)
 - [308 A folder's objects are written in steps](decisions/308-a-folders-objects-are-written-in-steps.md)
@@ -281,6 +282,7 @@ These ten decisions explain the system, and are best read in this order.
 - [345 Without the witness, a recovery waits until the senders say which requests to execute](decisions/345-the-senders-decide-what-a-recovery-cannot.md)
 - [346 A ledger that follows a loss withdraws the permissions that a lost act could have ended](decisions/346-a-loss-withdraws-permissions.md)
 - [400 A request in doubt gets the outcome that its sender was told, or none](decisions/400-no-outcome-contradicts-an-answer.md)
+- [1301 A backup's proof reads it once, and sorts clues on the disk](decisions/1301-a-backup-is-checked-in-one-reading.md)
 - [1140 A standby follows the stable archive, and checks it](decisions/1140-a-standby-follows-the-stable-archive.md)
 - [1141 A promotion prepares every machine, and then converts them](decisions/1141-a-promotion-prepares-and-then-converts.md)
 - [1142 A planned move closes the ledger in its policy, and then takes a last cut](decisions/1142-a-planned-move-closes-the-ledger-first.md)

@@ -27,6 +27,34 @@ The first guess was 55 ns for a record, and the first codec took 180. The time w
 
 **The comparison stays,** although it is over a third of the packing. A mistake in the codec would be the same on every replica, and the log is gone a minute later.
 
+## The block's length
+
+| Block | Transfer, bytes | Payment | One record, against 16 KiB | Packing, against 16 KiB |
+|---|---|---|---|---|
+| 4 KiB | 82.6 | 276 | 0.3 | 1.3 |
+| 8 KiB | 76.8 | 254 | 0.5 | 1.1 |
+| **16 KiB** | **73.0** | **240** | 1 | 1 |
+| 32 KiB | 70.5 | 226 | 1.9 | 1.0 |
+
+Every node packs every record, and few records are read once they are 7 s old. If old reads turn out to matter, 8 KiB is the next choice, and needs a new format.
+
+## Reads
+
+[This](../experiments/packed-archive/reads.rs) read one partition's archive, plain and packed, on a busy machine. Figures are µs a record, and medians of 15 rounds. The cold ones are mostly the disk's noise.
+
+| Read | Cached: plain | Packed | Cold: plain | Packed |
+|---|---|---|---|---|
+| A quiet account's statement, with each record in another block | 6.0 | 23.5 | 540 | 610 |
+| The busiest account's statement | 0.5 | 1.5 | 19 | 18 |
+| The median member's feed | 7.3 | 25.1 | 290 | 200 |
+| The largest member's feed | 0.6 | 1.8 | 4.8 | 7.1 |
+| An old retry | 5.2 | 26.4 | 240 | 320 |
+
+**So a cached read of an old record is three to five times slower.** A statement of 100 postings takes 2 ms more, and the lookups' thread answers about 38,000 old retries a second in place of 190,000.
+The cache holds two and a half times as many records, and those of the last 7 s are read from memory without a system call.
+
+Packing took 8 µs for a confirmed payment on that machine, so one appender would be full near 125,000 a second. A round that has gathered over a MiB is therefore shared among up to three threads. What that gains was not measured.
+
 ## The files
 
 | Option | Why not |

@@ -29,7 +29,9 @@ fn identity() -> Identity {
 fn key(partition: u16, number: u64) -> StepKey {
     let id = u128::from(partition) << 64 | u128::from(number);
     // Version 4, so that no ID looks time-ordered.
-    StepKey::first(TransferId(id.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835) & !(0xb << 76)))
+    StepKey::first(TransferId(
+        id.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835) & !(0xb << 76),
+    ))
 }
 
 fn of_this_thread(file: &str, label: &str) -> f64 {
@@ -40,12 +42,14 @@ fn of_this_thread(file: &str, label: &str) -> f64 {
 #[test]
 #[ignore = "an experiment"]
 fn fill() {
-    let (dir, partition, ids): (PathBuf, u16, u64) = (setting("DIR"), setting("PARTITION"), setting("IDS"));
+    let (dir, partition, ids): (PathBuf, u16, u64) =
+        (setting("DIR"), setting("PARTITION"), setting("IDS"));
     if !dir.exists() {
         crate::format(&dir, &identity()).unwrap();
     }
     let data_dir = DataDir::unlocked(&dir);
-    let (index, archive) = (data_dir.index(PartitionId(partition)), data_dir.archive(PartitionId(partition)));
+    let (index, archive) =
+        (data_dir.index(PartitionId(partition)), data_dir.archive(PartitionId(partition)));
     let runs = Runs::open(index.clone(), Reaper::start().unwrap()).unwrap();
     let at = |number| ArchiveOffset(number * BYTES_PER_ID);
     for first in (0..ids).step_by(FLUSH_IDS as usize) {
@@ -96,7 +100,8 @@ fn look_up() {
     let (done, reports) = std::sync::mpsc::channel();
     let settings = Settings { filter_bytes: filter_mib << 20, ..Settings::default() };
     let on_done = move |report| drop(done.send(report));
-    let (store, _) = Store::open(&dir, &identity(), &[], Alone, settings, on_done, |it| panic!("{it}")).unwrap();
+    let (store, _) =
+        Store::open(&dir, &identity(), &[], Alone, settings, on_done, |it| panic!("{it}")).unwrap();
     std::thread::sleep(Duration::from_secs(3));
     let partitions = store.partitions();
     let mut lookups = (1 << 50..).map(|token: u64| {
@@ -108,7 +113,10 @@ fn look_up() {
         let read = |task: &PathBuf, name| std::fs::read_to_string(task.join(name)).unwrap();
         let task = tasks.into_iter().find(|it| read(it, "comm") == "store-lookup\n").unwrap();
         let number = |text: &str| text.split_whitespace().next().unwrap().parse::<f64>().unwrap();
-        [number(&read(&task, "schedstat")), number(read(&task, "io").split_once("syscr:").unwrap().1)]
+        [
+            number(&read(&task, "schedstat")),
+            number(read(&task, "io").split_once("syscr:").unwrap().1),
+        ]
     };
     let (began, before, mut waiting, mut answered, mut other) = (Instant::now(), busy(), 0, 0, 0);
     while began.elapsed() < Duration::from_secs(5) {

@@ -128,7 +128,7 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    /// Reads what [`write`] has put in the header, for bits that begin at byte `start`, and moves that past them.
+    /// Reads what [`write()`] has put in the header, for bits that begin at byte `start`, and moves that past them.
     pub fn open(header: &mut Decoder, start: &mut usize) -> Option<Self> {
         let (least, width, low) = (header.wide_number()?, header.word(1)?, header.word(1)?);
         let code = Code { least, low: low as u32, width: width as u32 };
