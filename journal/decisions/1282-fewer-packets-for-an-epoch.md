@@ -4,7 +4,7 @@
 
 - The six logs' appends and acknowledgements already share a packet, a write and an fsync. Merging them into one message would save little.
 - A learner's entries now leave with the acknowledgement that follows them, which removes three of an epoch's 26 packets.
-- Counting acknowledgements takes a third less, and each node writes to the other site first.
+- Counting acknowledgements takes under half of its time, and each node writes to the other site first.
 
 All figures are from labs on ten busy cores, with files in memory and without link-time optimization. Like runs differ by about 5%.
 
@@ -34,6 +34,8 @@ form of every Raft message, for the times when the groups' leaders or terms diff
 Together, in two alternating pairs of runs at 6,000 a second, they took the median from 5.64 and 5.21 ms to 5.27 and 5.01, and all CPU from 4.44 and 4.40 cores to 4.42 and 4.18.
 
 Later, execution stopped polling twice in a turn that has no epoch to execute, and a leader stopped computing its pace while no epoch is wanted. In two more pairs, a transfer's CPU fell from 723 and 715 µs to 709 and 688.
+
+Twelve machines showed no clear change beside the round's first commit, in two pairs at 5,000 a second: 1,347 and 1,363 µs before, and 1,401 and 1,318 after. The medians were 16.1 and 17.8 ms before, and 16.2 and 20.1 after. Ten cores are too few for them.
 
 A learner can do nothing with an entry until it commits, and that needs the very acknowledgement with which the entry now arrives. If the voter's disk stalls, the learner must
 take its place in the quorum. It then has the entry from the other voter's acknowledgement, or after the 1.5 ms. The holding is the link's, so to the core it is a delay in the network.
