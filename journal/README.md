@@ -93,6 +93,9 @@ These ten decisions explain the system, and are best read in this order.
 - [300 A live feed reads what is stable, and waits for nothing](decisions/300-live-feeds-read-what-is-stable.md)
 - [1261 What ends a hold goes before new work](decisions/1261-what-ends-a-hold-goes-first.md)
 - [1262 A pay or a hold in an ordered batch is quoted as a transfer](decisions/1262-ordered-pays-and-holds.md)
+- [1240 The gateway is a third stage, and offers new calls to execution](decisions/1240-the-gateway-is-a-third-stage.md)
+- [1241 One task runs transfers and steps](decisions/1241-one-task-for-transfers-and-steps.md)
+- [1242 A gateway's node packs its commands](decisions/1242-gateways-pack-their-commands.md)
 - [1260 Live feeds are pushed from the records that go to the archive](decisions/1260-live-feeds-are-pushed.md)
 - [301 A post is as fast as its hold, and both cost less](decisions/301-a-post-as-fast-as-its-hold.md)
 - [1220 Holds lie in flat tables, and each pass prefetches them](decisions/1220-flat-tables-for-holds.md)
@@ -417,6 +420,7 @@ These patches are not part of the product.
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
 - [What ISO 20022 gateways add to a payment's time](experiments/iso20022-times/README.md)
 - [What execution costs](experiments/execution-cost/README.md)
+- [A thread for a busy gateway](experiments/gateway-thread/README.md)
 - [Ways to tell a damaged write from a torn one](experiments/one-sync/README.md)
 - [Queued writes to the log](experiments/queued-writes/README.md)
 - [A thread that touches free memory before the node needs it](experiments/warm-memory/README.md)

@@ -1,6 +1,6 @@
 # 187 A node is two stages
 
-**Status:** In the product. [188](188-what-relied-on-one-thread.md) has the arguments for safety, and [190](190-pacing-epochs-and-wake-ups.md) the pace.
+**Status:** In the product, with [the gateway as a third stage](1240-the-gateway-is-a-third-stage.md). [188](188-what-relied-on-one-thread.md) has the arguments for safety, and [190](190-pacing-epochs-and-wake-ups.md) the pace.
 
 ## The problem
 
