@@ -19,7 +19,15 @@ changes made the passes faster meanwhile. So compare rows at a like excess, and 
 | Room and queues of their own. Each waiting bank ends one hold before each ordinary turn | 30,000, 26,100 and 27,200 | 0 and 0 | 1.9 and 0.5 s |
 | Instead of turns, endings may fill the concurrency limit again | 30,000, 18,100 and 22,000 | 52 and 0 | 3.4 and 0.3 s |
 | Twice for all banks and once for each, and they may queue for 400 ms | 40,000, 28,900 | 0 | 3.1 s |
-| **Twice, for one bank or for all** | See below | | |
+
+`meridian drill overload --confirmed --rate 12000 --highest 30000` then offered 60,000 a second for 5 s. Each option had one run, and the machine was busier in the first.
+
+| Option | Prompt holds that expired | Posts' p99 | Posts refused | Refusals ended |
+|---|---|---|---|---|
+| Twice for all banks and once for each | 47 | 5.9 s | 81,000 | 9 s after the surge |
+| **Twice, for one bank or for all** | **0** | 1.9 s | 16,000 | 1 s after it |
+
+With the cap for each bank, `drill leader-pause --confirmed` at 15,000 a second let no hold expire, and had its latencies back after 2 s. The loss of a site was not timed with the chosen option.
 
 Turns order only the calls of one gateway. The largest bank calls two of the six, and the other four go on opening its holds. So its posts need more than a fair share of those two, which
 only more concurrency can give. With a cap for each bank, over nine in ten of the refused posts were still that bank's.
@@ -30,6 +38,11 @@ The posts' p99 is mostly the load generator's: it keeps a refused post in one qu
 |---|---|
 | Strict priority | A bank that posts a million old holds would stop all other payments |
 | Priority in the leader's backlog | The gateways' limits keep that backlog short, and it would have to split batches |
+
+## What is left
+
+Some of the largest bank's posts still fail in a surge, and some answered attempts take over a second, which is longer than any queue in the gateway allows. We guess that they wait
+in their connection, behind that bank's holds, for a saturated API thread. We did not trace it.
 
 ## What it costs
 
