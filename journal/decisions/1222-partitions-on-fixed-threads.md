@@ -32,3 +32,8 @@ It had 2 million accounts and 60,000 open holds, on a Xeon. Each cell is one run
 | 6; 100 µs | 2.9 | 0.45 |
 
 Three threads are 1.7 times as fast as one, and not three times. The partition of the busiest account has the longest share of each pass, and every pass waits for it.
+
+## On a cluster: not shown yet
+
+The one run on 32 cores had a host that withheld 4 to 10 of them, so it gives no verdict. Of 80,000 confirmed payments a second, 57,000 were answered, with execution 58% busy and each helper 19%.
+At 40,000, with surges to 60,000, each helper was 10% busy. The thresholds of 55% and 180% are therefore reasoned, and not tuned.
