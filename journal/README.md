@@ -417,6 +417,7 @@ These patches are not part of the product.
 
 - [Holding back only the execution of a lone site's entries](experiments/hold-only-execution/README.md)
 - [Probes of the bytes written, a rejoin and a restart](experiments/bytes-and-restarts/README.md)
+- [No flood of entries in a stall](experiments/no-flood-in-a-stall/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
 - [What ISO 20022 gateways add to a payment's time](experiments/iso20022-times/README.md)
 - [What execution costs](experiments/execution-cost/README.md)

@@ -45,3 +45,7 @@ We did not leave the dedup window to the archive, although that has the same dec
 |---|---|---|
 | Before | 4.7 s, and growing with the run | 5.5 s |
 | After | 2.0 s | 1.2 to 3.3 s, by where each was between checkpoints |
+
+After 22 s of 15,000 confirmed payments a second on 300,000 accounts, it took 3.0 s. **No restart has been timed with 30 million accounts,** and the four changes to a checkpoint's size were not measured one by one.
+
+Receipts have since been compressed, so 40 MiB of log hold more payments, and take longer to replay. If that breaks the 6 s, count the archive's bytes towards a checkpoint too.

@@ -44,3 +44,22 @@ These are from a small rejoin on ten saturated cores, with a build that has no l
 | The ID index | 45% of a core at 31 MB/s, and as many bytes as the archive | None. It is the next limit |
 
 The site's other two replicas copy each partition from the first, one partition later. So the last partition's copy within the site adds a sixth.
+
+## Results
+
+**The targets of 45 s and a worst second of 50 ms have not been shown.** The one run at full size had a host that withheld four to ten of its 32 cores. No change was timed alone.
+
+| 24 million behind, at 40,000/s | Before, on a quiet host | That run |
+|---|---|---|
+| Catching up | 66 s | 77 s |
+| p99 in the worst second | 1,356 ms | 1,862 ms |
+| Written by all nodes, with the live load | 43 GB | 19 GB |
+| Violations | 0 | 0 |
+
+Of the 19 GB, the ID index wrote 5.8, before its entries were packed. The copied archive was 5.1, the logs 3.7, the checkpoints 1.7, blank segments 1.6 and the live archive 1.5.
+
+The first partition's copy ended after 30 s, and each later one took about 7, with a p99 of 23 to 30 ms towards the end. At first commits stalled for up to 945 ms. A stall makes the leader send the whole log unthrottled,
+and a replica replays that before it copies. The logs wrote about 1.4 GB more than the live load explains (calculated), which fits. [A patch](../experiments/no-flood-in-a-stall/README.md) waits to be tried.
+
+Under confirmed payments, two small rejoins reached normal service. One copied, and ran out of time before its history was checked. The other lacked less than 96 MiB, replayed for 26 s, and had no violation.
+Twenty-four million payments are 5.8 GB of packed archive, or 77 s of the link's budget (calculated), so 45 s is out of reach for them.
