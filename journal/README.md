@@ -90,6 +90,7 @@ These ten decisions explain the system, and are best read in this order.
 - [263 The checker explains each payment by one first step, and `verify` recounts the totals](decisions/263-checking-payments-from-outside.md)
 - [264 A post is sent when its hold is answered](decisions/264-timing-confirmed-payments.md)
 - [1200 Payees learn of holds from their feeds, and take their time](decisions/1200-payees-that-take-their-time.md)
+- [1202 A release can be built from a profile of the labs](decisions/1202-a-build-guided-by-a-profile.md)
 - [300 A live feed reads what is stable, and waits for nothing](decisions/300-live-feeds-read-what-is-stable.md)
 - [1261 What ends a hold goes before new work](decisions/1261-what-ends-a-hold-goes-first.md)
 - [1262 A pay or a hold in an ordered batch is quoted as a transfer](decisions/1262-ordered-pays-and-holds.md)

@@ -65,7 +65,9 @@ class Trace:
 
     def follow(self, key: int) -> Request | None:
         """Returns nothing for a request that was retried, or was answered without being logged."""
-        at = {point: notes.get(key, {}) for point, notes in self.points.items()}
+        # The leader does not unpack a batch, so it notes the batch in place of its requests.
+        batch = next(iter(self.points["batch"].get(key, {}).values()), key)
+        at = {point: notes.get(key) or notes.get(batch, {}) for point, notes in self.points.items()}
         try:
             (me,), (leader,) = at["arrived"], at["taken"]
             writing = self.points["writing"][at["entry"][leader]]
