@@ -411,7 +411,8 @@ mod tests {
     #[test]
     fn an_ordered_batch_stops_at_every_refusal_that_may_change() {
         for refusal in [Reply::NeedsApproval("pay".into()), Reply::DebitNotOpen] {
-            let steps = [(1, 5), (2, 6), (3, 7)].map(transfer).map(with_reference);
+            // The repeated ID keeps the later two out of the first call.
+            let steps = [(1, 5), (1, 6), (3, 7)].map(transfer).map(with_reference);
             let mut schedule = Schedule::new(steps.into());
             schedule.start();
             schedule.finish(0, refusal.clone());
