@@ -21,6 +21,6 @@ A new segment is written twice, first with blank sectors. That is 450 to 730 byt
 | Option | |
 |---|---|
 | Fill 1 GiB when a node is created | It writes more, only before a benchmark begins to count. And every lab would need 6 GiB. Not built |
-| **Keep 32 free segments, and not 12** | Chosen. A log swings by about a dozen between checkpoints, and by more after an outage |
+| Keep 32 free segments, and not 12 | Landed, and taken back. Its gain was never measured, and on a busy machine the spares pushed a log past twice its live bytes, which `a_long_tail_that_is_kept_for_an_absent_peer_is_not_written_twice` forbids |
 
 [Earlier checkpoints](1320-a-checkpoint-is-due-by-replay-time.md) also end the growth sooner.

@@ -23,9 +23,7 @@ use super::segment::{self, Segment};
 use crate::files::{Reaper, STEP_LEN, existing, read_at, sync_dir};
 
 const SPARE: &str = "spare";
-/// A log swings by a dozen segments between checkpoints, and one that is deleted must be filled again: that doubles
-/// the bytes written. This is 1 GiB, and only a log that has once been so long has them.
-const SPARES_MAX: usize = 32;
+const SPARES_MAX: usize = 12;
 /// One is not enough, because it would have to be ready exactly when the last is full.
 const READY_WANTED: usize = 2;
 /// The drafts of the upkeep, and of a write that has found no segment ready.
