@@ -421,6 +421,21 @@ mod tests {
         }
     }
 
+    #[test]
+    fn rows_that_share_a_call_stop_at_a_debit_that_is_not_open_and_all_need_its_approval() {
+        let approval = Reply::NeedsApproval("pay".into());
+        for (first, later) in
+            [(Reply::DebitNotOpen, Reply::BatchStopped), (approval.clone(), approval)]
+        {
+            let steps = [(1, 5), (2, 6), (3, 7)].map(transfer).map(with_reference);
+            let mut schedule = Schedule::new(steps.into());
+            schedule.start();
+            schedule.finish(0, first.clone());
+            assert_eq!(schedule.start(), [], "after {first:?}");
+            assert_eq!(schedule.replies, [first, later.clone(), later]);
+        }
+    }
+
     /// If account 50 were opened in between, a later transfer would settle, and a resend the first.
     #[test]
     fn successive_debits_of_an_account_are_forbidden_together() {
