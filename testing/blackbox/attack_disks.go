@@ -130,30 +130,63 @@ func (a *Attacker) flipABit() {
 	a.ok(result.Status == 0, "before any damage", result)
 	segment, nodes := fmt.Sprintf("archive/%d/000000000000", a.random.IntN(6)), readDirectory(a.file()).nodes()
 	path := func(node string) string { return filepath.Join(beside(a.file(), a.node(node).Data), segment) }
-	// The first block may be in either of the segment's files, or in both.
-	choice, bit := a.random.IntN(1<<30), byte(1)<<a.random.IntN(8)
-	at := choice % min(archiveBlockLen, len(must(os.ReadFile(path("a1")+".segment"))))
-	flip := func() {
+	at, choice, bit := a.random.IntN(segmentLen(path("a1"))), a.random.IntN(1<<30), byte(1)<<a.random.IntN(8)
+	whilePaused := func(change func()) {
 		a.do("pause", "all")
-		for _, node := range nodes {
-			overwrite(path(node)+".segment", []byte{must(os.ReadFile(path(node) + ".segment"))[at] ^ bit}, at)
-			if packed, err := os.ReadFile(path(node) + ".packed"); err == nil && len(packed) > 0 {
-				at := int(binary.LittleEndian.Uint32(packed)) + choice%int(binary.LittleEndian.Uint32(packed[4:]))
-				overwrite(path(node)+".packed", []byte{packed[at] ^ bit}, at)
-			}
-		}
+		change()
 		a.do("resume", "all")
 		a.leader()
 	}
-	flip()
+	var repairs []func()
+	flip := func(file string, whole []byte, at int) {
+		overwrite(file, []byte{whole[at] ^ bit}, at)
+		repairs = append(repairs, func() { overwrite(file, whole[at:at+1], at) })
+	}
+	whilePaused(func() {
+		// The byte may be in either of the segment's files, or in both.
+		for _, node := range nodes {
+			if plain, _ := os.ReadFile(path(node) + ".segment"); at < len(plain) {
+				flip(path(node)+".segment", plain, at)
+			}
+			packed, _ := os.ReadFile(path(node) + ".packed")
+			if start, size := packedBlock(packed, at/archiveBlockLen); size > 0 {
+				flip(path(node)+".packed", packed, start+choice%size)
+			}
+		}
+	})
 	result = a.command("verify")
 	for _, node := range nodes {
 		a.ok(result.Status == 1 && strings.Contains(result.Output, node) && strings.Contains(result.Output, segment), node, at, result)
 	}
-	flip()
+	whilePaused(func() {
+		for _, repair := range repairs {
+			repair()
+		}
+	})
 }
 
-const archiveBlockLen = 16 << 10
+const archiveBlockLen, segmentBlocks = 16 << 10, 2048
+
+// packedBlock reads the table with which a packed file begins. A block that the file lacks has no size.
+func packedBlock(packed []byte, number int) (start, size int) {
+	if number >= segmentBlocks || len(packed) < 8*segmentBlocks {
+		return 0, 0
+	}
+	entry := packed[8*number:]
+	return int(binary.LittleEndian.Uint32(entry)), int(binary.LittleEndian.Uint32(entry[4:]))
+}
+
+// segmentLen returns how many bytes of the archive a segment's two files hold.
+func segmentLen(stem string) int {
+	plain, _ := os.ReadFile(stem + ".segment")
+	packed, _ := os.ReadFile(stem + ".packed")
+	for blocks := segmentBlocks; blocks > 0; blocks-- {
+		if _, size := packedBlock(packed, blocks-1); size > 0 {
+			return max(len(plain), blocks*archiveBlockLen)
+		}
+	}
+	return len(plain)
+}
 
 // forkAHistory settles one amount under an ID, rolls every disk back, and settles another amount under the same ID. It
 // then gives one replica the archives from the first time. Their checksums are valid, and `meridian verify` must still

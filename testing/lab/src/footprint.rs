@@ -43,7 +43,11 @@ impl Lab {
 
     /// Whether any node still has the beginning of an archive.
     pub fn has_first_segment(&self) -> Result<bool> {
-        Ok(self.folders_in("archive")?.iter().any(|it| it.join("000000000000.packed").exists()))
+        let files = ["000000000000.packed", "000000000000.segment"];
+        Ok(self
+            .folders_in("archive")?
+            .iter()
+            .any(|it| files.iter().any(|file| it.join(file).exists())))
     }
 
     /// Each replica's folder in this part of the data directories.

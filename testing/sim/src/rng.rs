@@ -67,7 +67,7 @@ pub enum Purpose {
     Process(NodeId),
     /// How soon it reacts to an input.
     Reaction(NodeId),
-    /// How long the batches between its two stages take.
+    /// How long the batches between its stages take.
     Handovers(NodeId),
 }
 

@@ -2,7 +2,6 @@
 
 use std::fs::DirEntry;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use config::Site;
@@ -38,8 +37,14 @@ fn old_answers(dir: &TestDir) -> [Value; 3] {
     [pay(dir, 1), get(&lookup), get("accounts/1/statement")]
 }
 
-fn first_segment(dir: &TestDir, node: &str) -> PathBuf {
-    dir.cluster().node(node).unwrap().data.join("archive/0/000000000000.packed")
+/// The lowest number of a segment for which the node has a file. A new archive has none.
+fn first_segment(dir: &TestDir, node: &str) -> Option<u64> {
+    let files = dir.cluster().node(node).unwrap().data.join("archive/0").read_dir().ok()?;
+    files.flatten().filter_map(|it| it.path().file_stem()?.to_str()?.parse().ok()).min()
+}
+
+fn has_first_segment_left(dir: &TestDir) -> bool {
+    NODES.iter().all(|node| first_segment(dir, node) > Some(0))
 }
 
 #[test]
@@ -50,7 +55,7 @@ fn old_records_give_the_same_answers_from_object_storage_whatever_happens_to_one
     let answers = old_answers(&dir);
     dir.spawn("bench --cluster lab.json --rate 40000 --batch 200 --seconds 22 --accounts 1000")
         .keeps_the_promises();
-    until(|| NODES.iter().all(|node| !first_segment(&dir, node).exists()));
+    until(|| has_first_segment_left(&dir));
     assert_eq!(old_answers(&dir), answers);
 
     // A new standby gets those records through the nodes, and `up` waits until it has checked them all.
@@ -118,7 +123,7 @@ fn old_records_give_the_same_answers_from_object_storage_whatever_happens_to_one
     );
 
     dir.succeed("lab restore --from backups --dir .");
-    assert!(NODES.iter().all(|node| !first_segment(&dir, node).exists()));
+    assert!(NODES.iter().all(|node| first_segment(&dir, node) != Some(0)));
     assert_eq!(old_answers(&dir), answers);
 }
 
@@ -127,7 +132,7 @@ fn a_verification_that_reads_no_object_does_not_end_the_alert_for_a_damaged_one(
     let dir = TestDir::new();
     let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json")).finish().0;
     dir.succeed("lab up --dir . --sample 10 --partitions 1 --keep-local 1MB");
-    let has_left = || NODES.iter().all(|node| !first_segment(&dir, node).exists());
+    let has_left = || has_first_segment_left(&dir);
     for _ in (0..30).take_while(|_| !has_left()) {
         run("bench --rate 40000 --batch 200 --seconds 4 --accounts 1000");
     }

@@ -52,7 +52,8 @@ fn confirmed_payments_end_once(protocol: &str) {
     let count = |name: &str| report["verdict"]["checked"][name].as_u64().unwrap();
     let endings = ["holds_posted", "holds_voided", "holds_expired"].map(count);
     assert!(!endings.contains(&0) && count("holds") == endings.iter().sum::<u64>(), "{report:#}");
-    assert!(count("references") > 3 * count("holds") && count("linked") > 0, "{report:#}");
+    // Of all holds, 95% have a reference, which is on at least four postings and notices.
+    assert!(10 * count("references") > 37 * count("holds") && count("linked") > 0, "{report:#}");
     assert!(count("returns") > 0 && count("lookups") > count("lookups_of_nothing"), "{report:#}");
     assert_eq!(count("accounts_reconciled"), count("accounts_moved"), "{report:#}");
     for figure in

@@ -23,6 +23,7 @@ scripts![
     unanswered_opening_is_sent_ever_more_seldom,
     transfers_that_a_leader_drops_are_sent_again,
     transfer_that_a_link_drops_unnoticed_gets_retry_by_its_deadline: ProductionRoles,
+    gateway_that_has_no_other_work_keeps_the_deadlines: ProductionRoles,
     slow_commits_do_not_cap_the_rate,
     slow_commits_do_not_cap_the_rate_of_transfers: LongDedupWindow,
     flood_of_replays_does_not_take_one_whole_poll,
@@ -96,6 +97,27 @@ fn transfer_that_a_link_drops_unnoticed_gets_retry_by_its_deadline(world: &mut W
     world.hold(|_| false);
     let reply = world.reply_to(B3, Call::Transfer(transfer));
     check!(matches!(reply, Reply::Decided { .. }), "the second attempt got {reply:?}");
+}
+
+/// Every run checks the deadlines after each turn of a gateway, and so cannot see one that is given no turn.
+fn gateway_that_has_no_other_work_keeps_the_deadlines(world: &mut World) {
+    world.setup.tuning.tick = ms(10);
+    world.restart(ALL);
+    world.expect_service();
+    world.quiesce();
+    world.hold(|it| it.goes(B3, ALL) && it.message.has_commands());
+    let calls = [(); 6].map(|()| {
+        world.wait(9..=9);
+        world.pay_as_the_owner(B3).0
+    });
+    let limit = world.setup.tuning.call_deadline + 2 * world.setup.tuning.tick;
+    let limit = limit + 2 * world.setup.handover;
+    world.run(limit);
+    for sent in calls.map(|call| &world.clients.calls[call.0 as usize]) {
+        let waited = sent.reply.as_ref().map(|(at, _)| *at - sent.at);
+        check!(waited.is_some_and(|it| it <= limit), "a call has waited for {waited:?}");
+    }
+    world.hold(|_| false);
 }
 
 fn slow_commit_logs_a_transfer_once(world: &mut World) {

@@ -15,6 +15,7 @@ use crate::world::World;
 scripts![
     execution_of_a_leader_hangs,
     replication_of_a_gateway_hangs,
+    caller_is_revoked_while_its_gateway_has_an_old_view,
     gateway_of_a_leader_hangs,
     revocation_comes_with_a_drain,
     leaders_change_while_batches_are_on_their_way,
@@ -53,6 +54,20 @@ fn replication_of_a_gateway_hangs(world: &mut World) {
     world.wait(800..=810);
     check!(world.clients.reply(second).is_none(), "a3 has served a call by an old view");
     world.expect("the call has a reply", |world| world.clients.reply(second).is_some());
+}
+
+/// If the gateway had passed the transfer on, it could no longer take it back.
+fn caller_is_revoked_while_its_gateway_has_an_old_view(world: &mut World) {
+    world.quiesce();
+    let stage = world.rng.pick(&[Stage::Replication, Stage::Execution]);
+    world.hang(A3, stage, ms(120));
+    world.wait(80..=90);
+    let (call, transfer) = world.pay_as_the_owner(A3);
+    world.wait(5..=10);
+    world.give(A3.id(), Input::Abandon(vec![call]));
+    world.wait_about_a_second();
+    let found = world.reply_to(B1, Call::Lookup(transfer.id));
+    check!(found == Reply::UnknownTransfer, "the transfer of a revoked caller is {found:?}");
 }
 
 /// One policy brings both. The gateway's other inputs wait until replication has taken the drain.

@@ -267,6 +267,22 @@ fn the_scrub_repairs_damage_that_nobody_has_read() {
 }
 
 #[test]
+fn an_index_is_not_rebuilt_past_a_damaged_block() {
+    let ((mut machine, _, decisions), (peer, ..)) =
+        (Machine::with_history(500), Machine::with_history(500));
+    machine.crash();
+    let (hidden, at) = decisions[300];
+    machine.flip_in_archive(at.0 + 5);
+    fs::remove_dir_all(machine.path("index")).unwrap();
+
+    machine.start();
+    let found = machine.look_up([hidden.transfer.id]);
+    assert!(matches!(found[..], [LookupResult::AbsentBelow(below)] if below <= at), "{found:?}");
+    machine.connect_to(&peer);
+    machine.expect_to_recall(&decisions);
+}
+
+#[test]
 fn an_index_is_not_rebuilt_past_damage_that_may_hide_an_id() {
     let ((mut machine, _, decisions), (peer, ..)) =
         (Machine::with_history(500), Machine::with_history(500));

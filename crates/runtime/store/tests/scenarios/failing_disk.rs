@@ -12,7 +12,7 @@ use node::disk::{Done, Job};
 use replication::NodeId;
 use replication::disk::LogWrite;
 
-use crate::machine::{Machine, PARTITION, entries, open_books};
+use crate::machine::{FIRST_PACKED, FIRST_PLAIN, Machine, PARTITION, entries, open_books};
 
 #[test]
 fn a_log_that_cannot_be_written_or_synced_acknowledges_nothing_more() {
@@ -46,12 +46,16 @@ fn a_full_disk_under_a_checkpoint_leaves_the_one_before() {
 
 #[test]
 fn a_checkpoint_is_not_installed_unless_its_archive_is_durable() {
-    let (machine, (books, opened)) = (Machine::founder(&[PARTITION]), open_books());
-    symlink("/dev/null", machine.path("archive/0/000000000000.segment")).unwrap();
-    machine.submit(Job::Archive(PARTITION, opened.into()));
-    machine.submit(books.checkpoint(10));
-    assert!(matches!(machine.next(), Err(Error::Disk { .. })));
-    assert!(!machine.path("checkpoints/0").exists());
+    // A hundred transfers fill one block, and begin the next.
+    for (file, transfers) in [(FIRST_PLAIN, 0), (FIRST_PLAIN, 100), (FIRST_PACKED, 100)] {
+        let (machine, (mut books, opened)) = (Machine::founder(&[PARTITION]), open_books());
+        symlink("/dev/null", machine.path(file)).unwrap();
+        machine.submit(Job::Archive(PARTITION, opened.into()));
+        machine.settle(&mut books, transfers);
+        machine.submit(books.checkpoint(10));
+        assert!(matches!(machine.next(), Err(Error::Disk { .. })), "{file}");
+        assert!(!machine.path("checkpoints/0").exists());
+    }
 }
 
 #[test]

@@ -69,7 +69,8 @@ fn an_id_that_looks_like_an_unknown_record_does_not_stop_the_source_of_a_fetch()
 /// The ID holds the start of a record whose checksum is zero, so a lost sector after it completes that record.
 #[test]
 fn an_id_that_a_lost_sector_turns_into_a_record_does_not_prevent_the_repair() {
-    let (_, batches, id) = books_with(100, 50, b"a first try");
+    // The archive is shorter than a block, so nothing is packed.
+    let (_, batches, id) = books_with(50, 25, b"a first try");
     let at = place_of(id, &batches);
     // A CRC is linear, so some of these flips together give any checksum.
     let body = |flips: u64| {
@@ -90,10 +91,11 @@ fn an_id_that_a_lost_sector_turns_into_a_record_does_not_prevent_the_repair() {
     let (start, zeros) = forgery.split_at(11);
     assert_eq!(zeros, [0; 4]);
 
-    let (books, batches, id) = books_with(100, 50, start);
+    let (books, batches, id) = books_with(50, 25, start);
     assert_eq!(place_of(id, &batches), at);
     let (machine, peer) = (replica(&books, &batches), replica(&books, &batches));
     overwrite(&machine.path(SEGMENT), (at + start.len()) as u64, &[0; 512]);
+    assert!(machine.archive_bytes() != peer.archive_bytes());
     machine.connect_to(&peer);
     wait_until("it is repaired", || machine.archive_bytes() == peer.archive_bytes());
 }
