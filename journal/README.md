@@ -450,6 +450,7 @@ These patches are not part of the product.
 - [Other rules for the clocks](experiments/stricter-clocks/README.md)
 - [Less power for one operator](experiments/one-operator/README.md)
 - [The witness permits contact with the other site](experiments/witness-permits-contact/README.md)
+- [Storage faults under load](experiments/storage-faults/README.md)
 
 ## Bugs
 
@@ -1125,6 +1126,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-571](bugs/storage-571-a-move-waited-for-a-verification.md) | A replica's move waited for a running verification | Fixed |
 | [storage-572](bugs/storage-572-a-restarted-idle-site-kept-old-segments.md) | A restarted site deleted no old segments while it was idle | Fixed |
 | [storage-901](bugs/storage-901-a-fetch-overtook-records-in-the-middle-of-an-epoch.md) | A fetch overtook the last records of a replay that had stopped in the middle of an epoch | Fixed |
+| [storage-1380](bugs/storage-1380-a-gap-closed-over-records-that-were-only-cached.md) | After a failed fsync, a gap closed over records that were only in the cache | Fixed |
+| [storage-1381](bugs/storage-1381-a-repair-went-to-a-deleted-file.md) | A repair went to a file that had been deleted | Fixed |
 
 ## How to read an entry
 

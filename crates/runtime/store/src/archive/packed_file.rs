@@ -8,7 +8,7 @@
 //! The table needs no checksum, because a block's own covers its place in the archive. A wrong entry therefore
 //! leads to nothing, as one does whose block a power loss has taken.
 //!
-//! Invariant: a block is never overwritten. A repair appends a new one, and changes the entry.
+//! Invariant: a block is never changed. A repair appends a new one, and changes the entry.
 
 use std::io;
 use std::ops::Range;
@@ -87,8 +87,11 @@ impl PackedFile {
 
     /// Writes the blocks from `end`, which must not be below the file's length, and lists them. Returns where they are.
     pub fn append(&self, end: u64, blocks: &[PackedBlock]) -> io::Result<Range<u64>> {
-        let (start, mut bytes) = (end.max(TABLE_LEN), Vec::new());
-        let mut entries: Vec<(u64, Vec<u8>)> = Vec::new();
+        self.write_from(end.max(TABLE_LEN), blocks)
+    }
+
+    fn write_from(&self, start: u64, blocks: &[PackedBlock]) -> io::Result<Range<u64>> {
+        let (mut bytes, mut entries) = (Vec::new(), Vec::<(u64, Vec<u8>)>::new());
         for (at, packed) in blocks {
             let offset = u32::try_from(start + bytes.len() as u64).map_err(io::Error::other)?;
             let entry = [offset, packed.len() as u32].map(u32::to_le_bytes);
@@ -125,6 +128,16 @@ impl PackedFile {
         let first = if first < len { first } else { 0 };
         write_again(path, first.max(len.saturating_sub(len_max)).max(TABLE_LEN)..len)?;
         write_again(path, 0..TABLE_LEN)
+    }
+
+    /// Makes these blocks and their entries durable where they are, like [`Self::write_again`].
+    pub fn write_blocks_again(&self, blocks: &[u64]) -> io::Result<()> {
+        for &at in blocks {
+            if let Some((place, packed)) = self.place_of(at)?.zip(self.read(at)?) {
+                self.write_from(place.start, &[(at, packed)])?;
+            }
+        }
+        self.0.sync_data()
     }
 
     pub fn len(&self) -> io::Result<u64> {

@@ -136,7 +136,9 @@ impl Segment {
     }
 
     /// Stores these bytes, whatever was there. A block among `given` is not packed again. What goes into the plain
-    /// file is fsynced at once. Returns the part of the packed file that it has written, which is not.
+    /// file is fsynced at once. Returns the part of the packed file that it has added, which is not.
+    ///
+    /// Bytes that are there already are written again, because a failed fsync may have left them in the cache alone.
     pub fn write(
         &mut self,
         start: u64,
@@ -144,22 +146,21 @@ impl Segment {
         given: &[PackedBlock],
         packer: &mut Packer,
     ) -> io::Result<Range<u64>> {
-        let (mut packed, mut has_written_plain) = (Vec::new(), false);
+        let (mut packed, mut repeated, mut has_written_plain) = (Vec::new(), Vec::new(), false);
         for (at, part) in blocks(start, bytes.len()) {
             let (part, block) = (&bytes[part], block_of(at).start);
             // A block that cannot be read is replaced like a damaged one.
             if let Some(unpacked) = self.packed()?.and_then(|it| it.unpack(at).ok()?) {
                 if unpacked[(at - block) as usize..].starts_with(part) {
+                    repeated.push(block);
                     continue;
                 }
                 self.unlist(block, &unpacked)?;
             }
             let held = self.read_plain(at, part.len())?;
-            if held.as_deref() == Some(part) {
-                continue;
-            }
-            let is_new =
-                held.is_some_and(|it| it.iter().zip(part).all(|(&a, &b)| a == 0 || a == b));
+            let is_new = held.is_some_and(|it| {
+                it != part && it.iter().zip(part).all(|(&a, &b)| a == 0 || a == b)
+            });
             if is_new && part.len() as u64 == BLOCK_LEN {
                 let given = given.iter().find(|it| it.0 == at).cloned();
                 packed.push(given.unwrap_or_else(|| (at, packer.pack(at, part))));
@@ -179,6 +180,9 @@ impl Segment {
         }
         if has_written_plain {
             self.create_plain()?.sync_data()?;
+        }
+        if !repeated.is_empty() {
+            self.packed()?.map_or(Ok(()), |it| it.write_blocks_again(&repeated))?;
         }
         self.append_packed(&packed)
     }
