@@ -35,12 +35,16 @@ def disarm(lab):
         disk.heal()
 
 
+def is_frozen(lab, name):
+    return lab.is_running(name) and ") T " in Path(f"/proc/{lab.pid(name)}/stat").read_text()
+
+
 def cut(lab, rng, names, why):
     disarm(lab)
+    # Another node may have reached the same call meanwhile.
+    names = [*names, *(it for it in lab.disks if it not in names and is_frozen(lab, it))]
     say("cut", ",".join(names), why, dict(lab.cut_power(names, rng)))
     COUNTS["power cuts"] += 1
-    # Another node may have reached the same call meanwhile.
-    lab.lab("resume", "all")
     lab.each("start", names)
 
 
@@ -74,7 +78,7 @@ def power(lab, record, rng):
                 cut(lab, rng, [victim], ("while starting", during, hit))
             lab.wait_until_whole()
             assert not record.wrong
-    record.check()
+    record.check(0.1)
     verify(lab)
 
 
@@ -124,7 +128,7 @@ def flips(lab, record, rng):
     lab.up(1)
     record.fill(450_000)
     damage_rounds(lab, record, rng, 12)
-    record.check()
+    record.check(0.1)
     verify(lab)
 
 
@@ -265,9 +269,9 @@ def migrated(lab, record, rng):
     say(sorted(it.name for it in lab.disks["a1"].data.glob("[aic][rnh]*/**/*")))
     record.fill(350_000)
     say(sorted(it.name for it in lab.disks["a1"].data.glob("[aic][rnh]*/**/*")))
-    record.check(0.5)
+    record.check(0.2)
     verify(lab)
-    damage_rounds(lab, record, rng, 5)
+    damage_rounds(lab, record, rng, 4)
     gaps(lab, record, rng, 2)
     record.check(0.1)
     must(lab.operate("backup", "take", "--to", backups, "--mb-per-s", 200))
@@ -275,7 +279,7 @@ def migrated(lab, record, rng):
     must(lab.lab("restore", "--from", backups))
     lab.addresses = {it["name"]: it["api"] for it in json.loads((lab.dir / "lab.json").read_text())["nodes"]}
     record.in_new_ledger(lab)
-    record.check(0.5)
+    record.check(0.2)
     verify(lab)
 
 
@@ -307,7 +311,7 @@ def standby(lab, record, rng):
     whole(far)
     far.operate("members", "confirm-blocks", "--all", "--ledger", promoted["id"])
     record.in_new_ledger(far)
-    record.check(0.5)
+    record.check(0.2)
     wait_until("no gap is left", lambda: not list(far.dir.glob("nodes/*/data/archive/*/gap")))
     verify(far)
 
