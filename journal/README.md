@@ -410,6 +410,7 @@ These ten decisions explain the system, and are best read in this order.
 - [333 A review of faster payments, live feeds and the API](reports/333-a-review-of-payments-and-the-api.md)
 - [334 A second reading of the changed tests, and of the core's tuning](reports/334-a-second-reading-of-changed-tests-and-the-core.md)
 - [1180 A second reading of the changed tests, the promises and the limits](reports/1180-a-second-reading-of-tests-promises-and-limits.md)
+- [1390 Trying to break the gateway's stage, pushed feeds and ordered holds](reports/1390-breaking-the-third-stage-and-pushed-feeds.md)
 - [1400 A second reading of the tests and the manual, after the third stage and the packed archive](reports/1400-a-second-reading-after-the-third-stage-and-packing.md)
 - [1170 A check of the handover](reports/1170-a-check-of-the-handover.md)
 
