@@ -151,7 +151,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1120 Only a store's own word makes an object missing or rotten](decisions/1120-only-a-stores-own-word-counts.md)
 - [1320 A checkpoint is due by the time that a restart would replay](decisions/1320-a-checkpoint-is-due-by-replay-time.md)
 - [1321 A replica that is far behind copies, although the log reaches it](decisions/1321-a-site-that-is-far-behind-copies.md)
-- [1322 Learners write every 20 ms unless a neighbour stalls, and a log keeps its segments](decisions/1322-lazier-learners-and-kept-segments.md)
+- [1322 Learners write every 20 ms unless a neighbour stalls](decisions/1322-lazier-learners-and-kept-segments.md)
 
 ### Threads and latency
 

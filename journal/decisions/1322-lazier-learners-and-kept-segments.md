@@ -1,10 +1,10 @@
-# 1322 Learners write every 20 ms unless a neighbour stalls, and a log keeps its segments
+# 1322 Learners write every 20 ms unless a neighbour stalls
 
 **Status:** Current.
 
 - A learner's write has 4.9 kB of fixed cost, and it made 250 a second.
 - It now makes 50, but still writes within 4 ms if its site needs it for a wide quorum.
-- A log keeps up to 1 GiB of free segments. It does not fill them in advance.
+- A log keeps twelve free segments, as before. It does not fill them in advance.
 
 ## Learners
 
