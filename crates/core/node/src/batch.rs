@@ -33,7 +33,7 @@ impl Batch {
     }
 }
 
-/// Transfers, steps and barriers. Nothing may be logged by what it says of them before [`Self::fits`] has been asked.
+/// Transfers, steps and barriers. Nothing may be logged by what it says of them before `fits` has been asked.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct PackedCommands {
     len: u32,
