@@ -9,7 +9,7 @@ use service::Caller;
 
 use crate::backups::{ELSEWHERE, TAKE, three_banks};
 use crate::harness::{TestDir, https, https_once, member, until};
-use crate::recovery::contents;
+use crate::recovery::{ask, contents};
 
 const NEAR: &str = "--cluster lab.json";
 const FAR: &str = "--cluster standby/lab.json";
@@ -224,27 +224,41 @@ fn a_promotion_keeps_the_answers_that_the_ledger_has_lost_and_not_its_later_hist
     let lab = |commands: &[&str]| {
         commands.iter().for_each(|words| _ = regions.0.succeed(&format!("lab {words}")))
     };
+    // After each full stop below, a machine of the standby is down, so the ledger waits for its operators.
+    let operators = ["alice", "bob"];
+    for name in operators {
+        regions.0.succeed(&format!("certs issue --operator {name} --role cluster {NEAR}"));
+    }
+    let serves_after_a_vouch = || {
+        operators.map(|name| ask(&regions.0, &format!("vouch all --as {name}")))[1]["serves"]
+            == true
+    };
     let [nodes, early] = ["nodes", "early"].map(|name| regions.0.path().join(name));
     lab(&["kill a3 --dir standby", "kill all --dir ."]);
     assert!(Command::new("cp").arg("-a").args([&nodes, &early]).status().unwrap().success());
     lab(&["start all --dir ."]);
-    let await_payment = |machine, amount| {
+    let await_payment = |machine, amount, silent: &str| {
+        until(|| ask(&regions.0, "status").to_string().contains(silent));
+        until(serves_after_a_vouch);
         let time = regions.pay(NEAR, amount)["time"].clone();
         until(|| regions.machine(machine)["cut_time"].as_str() > time.as_str());
     };
-    await_payment("a1", 5);
+    await_payment("a1", 5, "has not heard from a3.");
 
     // Only a3, which has missed that payment, sees the ledger come back without it.
     lab(&["wipe a2 --dir standby", "kill standby --dir .", "kill all --dir ."]);
     fs::remove_dir_all(&nodes).and_then(|()| fs::rename(&early, &nodes)).unwrap();
     lab(&["start a3 --dir standby", "start all --dir ."]);
-    await_payment("a3", 6);
+    await_payment("a3", 6, "has not heard from a1, a2.");
     until(|| regions.machine("a3")["epoch"].as_u64() > regions.machine("a1")["epoch"].as_u64());
     lab(&["kill all --dir ."]);
     regions.0.refuse(PROMOTE, "with --without");
 
     lab(&["start a1 --dir standby", "start all --dir ."]);
-    until(|| regions.machine("a1")["state"] == "stopped");
+    until(|| {
+        serves_after_a_vouch();
+        regions.machine("a1")["state"] == "stopped"
+    });
     lab(&["kill all --dir ."]);
     assert_eq!(regions.0.succeed(PROMOTE)["filled"], json!(["a1"]));
     regions.assert_promoted_with("95");

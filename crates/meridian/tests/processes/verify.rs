@@ -17,6 +17,7 @@ use crate::harness::{LIGHT_LOAD, TestDir, until};
 const NODES: [&str; 6] = ["a1", "a2", "a3", "b1", "b2", "b3"];
 const VERIFY: &str = "verify --cluster lab.json --wait 60";
 const SEGMENT: &str = "archive/0/000000000000.segment";
+const PACKED_SEGMENT: &str = "archive/0/000000000000.packed";
 
 /// Runs a verification that must exit with `status`, and returns its findings without their
 /// messages.
@@ -153,7 +154,7 @@ fn marked_bytes() -> Vec<u8> {
 /// Swaps the marked balance with the one that is a unit higher, and recomputes the file's checksums.
 /// The sum is unchanged, because a node would not load the checkpoint otherwise.
 fn forge_balances(path: &Path) {
-    let mut bytes = fs::read(path).unwrap();
+    let mut bytes = uncompressed(path);
     let mut higher = marked_bytes();
     higher[0] ^= 2;
     let places = [marked_bytes(), higher]
@@ -164,10 +165,32 @@ fn forge_balances(path: &Path) {
 
 /// Changes the marked balance alone, and recomputes the file's checksums.
 fn flip_marked_balance(path: &Path) {
-    let mut bytes = fs::read(path).unwrap();
+    let mut bytes = uncompressed(path);
     let at = bytes.windows(7).position(|it| it == marked_bytes()).unwrap();
     bytes[at] ^= 2;
     write_with_valid_checksums(path, bytes);
+}
+
+/// The file's streams in their uncompressed form, which a node reads too. The checksums are left blank.
+fn uncompressed(path: &Path) -> Vec<u8> {
+    let (file, mut plain) = (fs::read(path).unwrap(), Vec::new());
+    let mut rest = &file[..];
+    while let Some(tag) = rest.split_off(..4) {
+        plain.extend(b"MRD\x01");
+        loop {
+            let len = u32::from_le_bytes(*rest.split_off(..8).unwrap().first_chunk().unwrap());
+            let mut payload = rest.split_off(..len as usize).unwrap().to_vec();
+            if tag == b"MRD\x02" && len > 0 {
+                payload = zstd::decode_all(&payload[..]).unwrap();
+            }
+            plain.extend([(payload.len() as u32).to_le_bytes(), [0; 4]].as_flattened());
+            plain.extend(payload);
+            if len == 0 {
+                break;
+            }
+        }
+    }
+    plain
 }
 
 fn write_with_valid_checksums(path: &Path, mut bytes: Vec<u8>) {
@@ -213,9 +236,10 @@ fn a_flipped_byte_in_a_checkpoint_and_a_replica_that_has_diverged_are_named() {
 
     dir.succeed("lab kill a3 --dir .");
     assert_eq!(findings(&dir, &offline, 0), Vec::<Value>::new());
-    flip(&data(&dir, "a3").join(SEGMENT), 5000);
-    assert_eq!(findings(&dir, &offline, 1), [json!(["damaged_archive", ["a3"], 0, SEGMENT, []])]);
-    flip(&data(&dir, "a3").join(SEGMENT), 5000);
+    flip(&data(&dir, "a3").join(PACKED_SEGMENT), 100_000);
+    let damaged = json!(["damaged_archive", ["a3"], 0, PACKED_SEGMENT, []]);
+    assert_eq!(findings(&dir, &offline, 1), [damaged]);
+    flip(&data(&dir, "a3").join(PACKED_SEGMENT), 100_000);
     let sound = fs::read(checkpoint("a3")).unwrap();
     flip_marked_balance(&checkpoint("a3"));
     assert_eq!(findings(&dir, &offline, 1)[0], json!(["unproved", ["a3"], 0, null, ["1"]]));
