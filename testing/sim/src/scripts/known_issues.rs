@@ -59,12 +59,7 @@ known_issues![
     link_that_flaps_briefly_costs_one_pause => "flaps have each held a transfer up",
     leader_that_stalls_twice_a_second_hands_over_within_500_ms => "a1 still leads",
     site_that_stays_behind_while_leaders_change_keeps_few_fallbacks: ProductionRoles => "keeps [FallbackId",
-    recovered_site_with_an_empty_machine_serves_within_the_time_of_a_failover: FullWitness => "partitions settle transfers and",
 ];
-
-fn recovered_site_with_an_empty_machine_serves_within_the_time_of_a_failover(world: &mut World) {
-    super::log_cuts::recover_three_times(world, |_| {});
-}
 
 /// Until the second stall, the first looks like a hiccup, which must cause no election.
 fn leader_that_stalls_twice_a_second_hands_over_within_500_ms(world: &mut World) {

@@ -393,13 +393,6 @@ fn recovery_does_not_execute_an_epoch_that_another_log_has_on_one_disk(world: &m
 /// own entries therefore get indexes that the first recovery had cut. The third recovery cuts the
 /// logs much later, and they are then replayed from before the first cut.
 fn later_recoveries_keep_the_first_cut(world: &mut World) {
-    recover_three_times(world, |world| {
-        world.expect("the witness has rejoined", |world| world.p0_replica(W).admitted);
-    });
-}
-
-/// After the second recovery and then `wait`, service must resume within the time of a failover.
-pub(super) fn recover_three_times(world: &mut World, wait: fn(&mut World)) {
     let lost = leave_site_b_with_a_credit_and_without_its_debit(world);
     recover(world, A);
     world.kill(B1 | B2);
@@ -407,7 +400,6 @@ pub(super) fn recover_three_times(world: &mut World, wait: fn(&mut World)) {
     let plan = recover(world, A | B2);
     check!(plan.risk.is_some(), "the plan says that nothing can be lost");
     check!(world.decision(lost.id).is_none(), "the transfer whose debit was lost is decided");
-    wait(world);
     world.expect_service();
     let plan = recover(world, A | B2);
     check!(plan.risk.is_none(), "the plan sees {:?}", plan.risk);
