@@ -709,6 +709,9 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-1043](bugs/liveness-1043-a-lone-site-has-little-slack.md) | A lone site's p99 passes 20 ms in some seconds | Open |
 | [liveness-1190](bugs/liveness-1190-a-recovered-site-resumes-just-too-late.md) | A recovered site with an empty machine resumes just too late | Open |
 | [liveness-1192](bugs/liveness-1192-a-new-holder-elected-no-leader.md) | A new holder elected no leader, and kept the grant | Fixed |
+| [liveness-1360](bugs/liveness-1360-lazy-learners-delayed-a-quorum-with-the-witness.md) | A lazy learner delayed a quorum with the witness | Fixed |
+| [liveness-1361](bugs/liveness-1361-sidelining-put-off-an-eviction.md) | Sidelining put off the eviction of a site whose every disk was slow | Fixed |
+| [liveness-1362](bugs/liveness-1362-an-iso-20022-inbox-falls-behind.md) | An ISO 20022 inbox can fall behind under repeated faults | Open |
 | [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [liveness-1022](bugs/liveness-1022-an-overloaded-leader-answered-every-call-too-late.md) | An overloaded leader answered every call too late | Fixed |
 | [liveness-1026](bugs/liveness-1026-a-lone-site-and-the-witness-waited-for-each-other.md) | A restarted lone site and the witness waited for each other | Fixed |

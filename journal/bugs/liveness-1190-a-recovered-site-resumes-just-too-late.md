@@ -12,5 +12,5 @@ The script has missed this limit [before](replication-67-a-leader-was-slow-to-no
 
 **Fix.** None was tried. The witness need not wait for a site that the recovery has given up. That changes every simulated recovery, so it needs the long runs.
 
-**Test.** The script, with its limit and its seeds unchanged, is now the expected failure `recovered_site_with_an_empty_machine_serves_within_the_time_of_a_failover`.
-Under the old name the same steps still check the cuts, but the 1,500 ms start once the witness has rejoined, which is less strict.
+**Test.** For a while the script was an expected failure, beside a looser twin. After the gateway became a stage of its own, all six seeds met the limit again, so the strict script is back and the twin is gone.
+The cause is still there, so the margin is thin.

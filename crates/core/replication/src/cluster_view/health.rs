@@ -394,12 +394,19 @@ impl ClusterView {
         let (now, sites) = (self.now(), Site::BOTH.map(|it| self.topology.at(Location::Site(it))));
         let members =
             self.members_without_excuse_for(|slow| sites.iter().any(|&it| (it - slow).len() < 2));
-        // Without the grant, a node that explains the delay must first have its turn.
-        let may_act = self.grant.holder().is_some()
-            || self.has_traffic()
-                && self.health.stepped_at.is_none_or(|at| now >= at + CONFIRM_FOR)
-                && verdict::suspects(&members, self.me).is_empty();
         let threshold = self.maintenance.eviction_threshold.unwrap_or_default();
+        // Without the grant, a node that explains the delay must first have its turn. None does if every disk of a
+        // site is over the threshold, however much slower than its neighbours it is.
+        let have_nodes_had_their_turn =
+            self.health.stepped_at.is_none_or(|at| now >= at + CONFIRM_FOR)
+                && verdict::suspects(&members, self.me).is_empty();
+        let (is_held, has_traffic) = (self.grant.holder().is_some(), self.has_traffic());
+        let may_act = |site| {
+            is_held
+                || has_traffic
+                    && (have_nodes_had_their_turn
+                        || verdict::are_all_disks_over(&members, site, threshold))
+        };
         let holders = self.close_peers();
         let is_too_slow = |&site: &Site| {
             // Drained nodes may be about to be switched off, so the only copy must not depend on them.
@@ -423,7 +430,7 @@ impl ClusterView {
         let is_due = |site| holder.is_some() || self.is_eviction_due(site, &members, threshold);
         let mut sites = self.sites_by_fitness().into_iter().rev();
         let found =
-            sites.find(|&it| may_act && holder != Some(it) && is_too_slow(it) && is_due(it));
+            sites.find(|&it| may_act(it) && holder != Some(it) && is_too_slow(it) && is_due(it));
         // The holder cannot be evicted until the other site is back.
         let is_needed = found.is_none() && holder.is_some_and(is_too_slow);
         // A removal counts once it has taken effect. It gives up the second copy, so even the first

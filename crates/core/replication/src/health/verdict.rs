@@ -236,6 +236,12 @@ fn second_best(members: &[Member], site: Site) -> Option<u64> {
     delays.get(1).copied()
 }
 
+/// Whether every disk of the site, and none of the other's, has lately reached the threshold for an eviction.
+pub fn are_all_disks_over(members: &[Member], site: Site, threshold: Duration) -> bool {
+    let is_over = |it: &Member| u128::from(it.report[Part::Disk].peak_ms) >= threshold.as_millis();
+    members.iter().all(|it| is_over(it) == (it.site == site))
+}
+
 /// Whether both sites are slow by themselves, and neither is far faster than the other.
 pub fn are_both_sites_slow(members: &[Member]) -> bool {
     let is_slow = |site| members.iter().any(|it| it.site == site && it.slowness(LOCAL).is_some());
