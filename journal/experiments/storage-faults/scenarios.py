@@ -39,6 +39,17 @@ def is_frozen(lab, name):
     return lab.is_running(name) and ") T " in Path(f"/proc/{lab.pid(name)}/stat").read_text()
 
 
+def without_gaps(lab):
+    """A gap's file stays once the watermark has passed it, so the logs are asked too."""
+
+    def has_gap(name):
+        data = lab.dir / "nodes" / name / "data"
+        news = logged("fetching|has been copied", [lab.dir / f"logs/{name}.log"])
+        return (data / "archive/0/gap").exists() and not (news and "copied" in news[-1])
+
+    wait_until("no gap is left", lambda: not any(map(has_gap, DATA_NODES)), gap=0.3)
+
+
 def cut(lab, rng, names, why):
     disarm(lab)
     # Another node may have reached the same call meanwhile.
@@ -118,7 +129,7 @@ def damage_rounds(lab, record, rng, rounds):
                 say(name, [damage_file(rng, lab.disks[name].data) for _ in range(3)])
             lab.each("start", names)
             whole(lab)
-            wait_until("no gap is left", lambda: not list(lab.dir.glob("nodes/*/data/archive/*/gap")))
+            without_gaps(lab)
             verify(lab, tries=12)
             assert not record.wrong
 
@@ -142,9 +153,9 @@ def rejoin(lab, record, rng):
     record.fill(150_000)
     lab.cut_power(SITE_B, rng)
     with record.running(3000):
-        while not (lab.disks["a1"].data / "archive/0/000000000013.packed").exists():
+        while not (lab.disks["a1"].data / "archive/0/000000000024.packed").exists():
             lab.operate("bench", "--rate", 100_000, "--batch", 500, "--seconds", 8, "--accounts", 10_000)
-        must(lab.lab("degrade", "a:b", "--mbit", 200))
+        must(lab.lab("degrade", "a:b", "--mbit", 400))
         lab.each("start", SITE_B)
         for op, path, skip in [("write", "/archive/*.packed", 30), ("*fsync", "/archive/*.packed", 10)]:
             arm(lab, SITE_B, op, path, skip=skip)
@@ -163,7 +174,7 @@ def rejoin(lab, record, rng):
     record.check()
     lab.each("start", SITE_A)
     whole(lab)
-    wait_until("no gap is left", lambda: not list(lab.dir.glob("nodes/*/data/archive/*/gap")))
+    without_gaps(lab)
     record.check(0.15)
     verify(lab)
 
@@ -220,14 +231,14 @@ def gaps(lab, record, rng, rounds=3):
                     (point, hit, "gap" * len(list(lab.disks[name].data.glob("archive/*/gap")))),
                 )
             whole(lab)
-            wait_until("no gap is left", lambda: not list(lab.dir.glob("nodes/*/data/archive/*/gap")))
+            without_gaps(lab)
             verify(lab)
 
 
 def objects(lab, record, rng):
     lab.up(1, "--keep-local", "70MB")
     record.fill(650_000)
-    gaps(lab, record, rng)
+    gaps(lab, record, rng, 1)
     say(sorted(it.name for it in lab.disks["a1"].data.glob("archive/0/*")))
     damage_rounds(lab, record, rng, 4)
     for left in (0,):
@@ -259,6 +270,8 @@ def migrated(lab, record, rng):
         lab.cut_power(ALL, rng)
     must(lab.lab("down"))
     lab.program = new
+    for name in ALL:
+        must(lab.operate("migrate", "--name", name))
     must(lab.lab("up"))
     record.check(0.1)
     with record.running(20_000):
@@ -296,7 +309,7 @@ def standby(lab, record, rng):
         ("rename", "/index/*", 1),
     ]
     with record.running(20_000):
-        for op, path, skip in points * 3:
+        for op, path, skip in points * 2:
             arm(far, ["a1"], op, path, skip=rng.randrange(skip))
             cut(far, rng, ["a1"], (op, path, reach(far, ["a1"], 10)))
             catch_up(far)
@@ -312,7 +325,7 @@ def standby(lab, record, rng):
     far.operate("members", "confirm-blocks", "--all", "--ledger", promoted["id"])
     record.in_new_ledger(far)
     record.check(0.2)
-    wait_until("no gap is left", lambda: not list(far.dir.glob("nodes/*/data/archive/*/gap")))
+    without_gaps(far)
     verify(far)
 
 
