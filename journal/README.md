@@ -410,6 +410,7 @@ These ten decisions explain the system, and are best read in this order.
 - [333 A review of faster payments, live feeds and the API](reports/333-a-review-of-payments-and-the-api.md)
 - [334 A second reading of the changed tests, and of the core's tuning](reports/334-a-second-reading-of-changed-tests-and-the-core.md)
 - [1180 A second reading of the changed tests, the promises and the limits](reports/1180-a-second-reading-of-tests-promises-and-limits.md)
+- [1380 Trying to break the packed archive, the new index and catching up by copying](reports/1380-breaking-the-packed-archive-and-copying.md)
 - [1390 Trying to break the gateway's stage, pushed feeds and ordered holds](reports/1390-breaking-the-third-stage-and-pushed-feeds.md)
 - [1400 A second reading of the tests and the manual, after the third stage and the packed archive](reports/1400-a-second-reading-after-the-third-stage-and-packing.md)
 - [1170 A check of the handover](reports/1170-a-check-of-the-handover.md)
@@ -1132,6 +1133,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-901](bugs/storage-901-a-fetch-overtook-records-in-the-middle-of-an-epoch.md) | A fetch overtook the last records of a replay that had stopped in the middle of an epoch | Fixed |
 | [storage-1380](bugs/storage-1380-a-gap-closed-over-records-that-were-only-cached.md) | After a failed fsync, a gap closed over records that were only in the cache | Fixed |
 | [storage-1381](bugs/storage-1381-a-repair-went-to-a-deleted-file.md) | A repair went to a file that had been deleted | Fixed |
+| [storage-1382](bugs/storage-1382-a-refilled-node-may-report-false-damage.md) | With object storage, a refilled node may report damage that it does not have | Open |
 
 ## How to read an entry
 
