@@ -353,6 +353,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1042 The rolling disaster at full size, and what the witness's entries cost a lone site](reports/1042-the-rolling-disaster-at-full-size.md)
 - [1143 The standby at full size](reports/1143-the-standby-at-full-size.md)
 - [1201 Where the time went, before the node's redesign](reports/1201-where-the-time-went.md)
+- [1203 The redesigned node at full size, beside `aa855f65`](reports/1203-the-redesigned-node-at-full-size.md)
 
 ### Independent audits
 

@@ -78,7 +78,7 @@ but that run wrote half the bytes, so many of its holds must have been declined.
 | 5, of 20 to 23 ms | The same, but for one at the start in which the API was reached late | 8 to 15 ms |
 
 So no stall had a fast floor. Every one lay in the first 26 s, and in all three runs each 10 s after the first 30 had a p99 of 9 or 10 ms. It is not the disk's bandwidth:
-at 250,000 a second on 3 million accounts, with 620 MB/s, no write took over 17 ms. They follow the opening of 30 million accounts.
+at 250,000 a second on 3 million accounts, with 620 MB/s, no write took over 17 ms. They follow the opening of 30 million accounts. [1203](1203-the-redesigned-node-at-full-size.md#the-disks-stalls) tests why.
 
 ## At the limits
 
