@@ -6,7 +6,8 @@
 
 **How it showed.** The other site had missed 71,752 bytes in the time of 200 transfers. The script allows 70,000. Nothing was lost, and no answer was wrong.
 
-**Cause.** Probably the change for [liveness-1043](liveness-1043-a-lone-site-has-little-slack.md): a lone site no longer doubles the interval between nearly empty epochs. That shortens a call's wait, and adds entries. This is read from the code, and was not tested.
+**Cause.** The log was already at that bound with wide quorums, where each transfer takes longer. With all leaders on one machine, `b354159c` exceeds it in four of six seeds, at up to 76,138 bytes, though not in the one seed that CI runs. It is now exceeded in all six, at up to 73,261.
+The change for [liveness-1043](liveness-1043-a-lone-site-has-little-slack.md) may add to it, since a lone site no longer doubles the interval between nearly empty epochs. That is read from the code, and was not tested.
 
 **Fix.** None was tried. Let a lone site's nearly empty epochs wait as they did, and time the lone site again, since the new pace's gain has not been measured. That changes every simulated run with a lone site, so it needs the long runs.
 
