@@ -16,3 +16,6 @@ The race is old. We first blamed the learners' lazier writes, because the seed p
 | `b354159c` | 920 | 1,264 |
 | Before the fix | 936 | 1,538 |
 | After it | 906 | 1,056 |
+
+**What it costs.** A model that read the change noted that peaks linger for a second. So two slow disks and one spike on the third can now evict a site that sidelining would have mended, once the usual 750 ms have passed.
+Nodes can also still sideline themselves first, so the race may only be narrower. Neither case has a test.

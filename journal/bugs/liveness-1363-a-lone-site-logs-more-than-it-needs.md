@@ -11,5 +11,5 @@ The change for [liveness-1043](liveness-1043-a-lone-site-has-little-slack.md) ma
 
 **Fix.** None was tried. Let a lone site's nearly empty epochs wait as they did, and time the lone site again, since the new pace's gain has not been measured. That changes every simulated run with a lone site, so it needs the long runs.
 
-**Test.** The script, with its limit and its seed unchanged, is the expected failure `the_log_of_a_lone_site_with_little_load_stays_within_its_bound`. That run ends at the failed check, so its later checks are not made.
+**Test.** That setting is the one of production. The script, with its limit and its seed unchanged, is the expected failure `the_log_of_a_lone_site_with_little_load_stays_within_its_bound`. That run ends at the failed check, so its later checks are not made.
 They are still made with rotating leaders, and with commits that do not wait for the witness.
