@@ -78,6 +78,8 @@ pub(crate) struct Clocks {
     /// The peers' prompt reports, and the slow ones with their round trips.
     readings: BTreeMap<NodeId, Reading>,
     slow_readings: BTreeMap<NodeId, (Reading, Time)>,
+    /// Some prompt report was certainly sent after this.
+    reported_after: Time,
     /// The witness's last answer with its round trip, and when to ask again.
     witness: Option<(Reading, Time)>,
     ask_witness_at: Time,
@@ -560,6 +562,7 @@ impl Clocks {
         let reading = Reading::of(report, now);
         match round_trip(report.echo, self.incarnation, now) {
             Some(time) if time <= ROUND_TRIP_MAX => {
+                self.reported_after = self.reported_after.max(now.saturating_sub(time));
                 let before = self.readings.insert(from, reading);
                 if reading.has_leapt() && !before.is_some_and(|it| it.has_leapt()) {
                     self.peer_leapt_at = Some(now);
@@ -619,7 +622,17 @@ impl Clocks {
     /// The time for an entry that this node logs now.
     pub fn entry_time(&self, now: Time) -> Option<Timestamp> {
         let time = self.give_a_time(now).then(|| self.time_by_readings(now))??;
+        if self.may_be_held_back(time, now) {
+            return None;
+        }
         Some(self.unsynchronized_doubt(now).map_or(time, |doubt| doubt.span.earliest))
+    }
+
+    /// Whether this time may be early, because the reports that limit it were long on their way. Nothing shows
+    /// then whether this node's clock is ahead, or the reports are old.
+    fn may_be_held_back(&self, time: Timestamp, now: Time) -> bool {
+        now > self.reported_after + Time::from_millis(LEAD_MAX_MS)
+            && self.own.is_some_and(|(_, own)| time < own.advanced_to(now).believed())
     }
 
     fn time_by_readings(&self, now: Time) -> Option<Timestamp> {

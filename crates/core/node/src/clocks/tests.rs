@@ -18,6 +18,7 @@ impl Clocks {
                 (Some((node, reading)), Some(SteadyClock::new(wall_clock, now)));
         } else {
             self.readings.insert(node, reading);
+            self.reported_after = now;
         }
     }
 
@@ -143,6 +144,20 @@ fn a_leader_has_no_time_without_a_recent_reading_of_another_clock() {
     assert_eq!(after(200), Some(Timestamp(RIGHT + 200)));
     assert_eq!(after(201), None);
     assert_eq!(after(1_000), None);
+}
+
+#[test]
+fn a_report_that_was_long_on_its_way_never_gives_an_early_time() {
+    let (other, ms) = (NodeId(1), Time::from_millis);
+    let right = |now: Time| later(Timestamp(RIGHT), now.as_millis() as u64);
+    let (mut leader, mut peer) = (Clocks::new(1), Clocks::new(2));
+    peer.receive(LEADER, leader.report(other, right(ms(0)), ms(0)), ms(90));
+    leader.receive(other, peer.report(LEADER, right(ms(90)), ms(90)), ms(180));
+    let times = [180, 290, 291, 380].map(ms).map(|now| {
+        leader.note(LEADER, right(now), now);
+        leader.entry_time(now)
+    });
+    assert_eq!(times, [Some(right(ms(180))), Some(right(ms(290))), None, None]);
 }
 
 const DAY: i64 = 86_400_000;
