@@ -51,6 +51,8 @@ struct Undo {
 pub struct Log {
     pub state: Vec<u8>,
     pub entries: VecDeque<Entry>,
+    /// The entries that it had, if its last write cleared it.
+    pub cleared: Vec<LogId>,
 }
 
 /// A partition's files.
@@ -304,6 +306,11 @@ impl Contents {
             || self.entry(group, index).is_some_and(|entry| entry.term == term)
     }
 
+    /// Whether the entry was in the log when that was cleared, and nothing has been written to it since.
+    pub fn held_until_cleared(&self, group: GroupId, index: u64, term: u64) -> bool {
+        self.logs.get(&group).is_some_and(|log| log.cleared.contains(&LogId { index, term }))
+    }
+
     pub fn entry(&self, group: GroupId, index: u64) -> Option<&Entry> {
         let entries = &self.logs.get(&group)?.entries;
         entries.get(index.checked_sub(entries.front()?.index)? as usize)
@@ -340,7 +347,10 @@ impl Log {
     fn write(&mut self, write: GroupWrite) -> Undo {
         let first = if write.clear { Some(0) } else { write.entries.first().map(|it| it.index) };
         let kept = self.entries.partition_point(|it| first.is_none_or(|first| it.index < first));
-        let (replaced, appended) = (self.entries.drain(kept..).collect(), write.entries.len());
+        let (replaced, appended) =
+            (Vec::from_iter(self.entries.drain(kept..)), write.entries.len());
+        let id = |entry: &Entry| LogId { index: entry.index, term: entry.term };
+        self.cleared = replaced.iter().filter(|_| write.clear).map(id).collect();
         for entry in write.entries {
             let follows = self.entries.back().is_none_or(|last| last.index + 1 == entry.index);
             check!(follows, "entry {} leaves a hole in the log of {:?}", entry.index, write.group);

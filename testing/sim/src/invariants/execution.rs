@@ -190,7 +190,12 @@ impl World<'_> {
         };
         let receipt = (applied.index..).map_while(|it| reference.entry(it)).find(has_receipt);
         let disk = &self.machine(node).disk.contents;
-        let is_stored = receipt.is_none_or(|it| disk.holds(group(partition), it.index, it.term));
+        // Replication clears the log of a partition that has moved away before execution hears of it.
+        let has_left = self.view(node).replicas.get(partition.index()).is_some_and(Option::is_none);
+        let is_stored = receipt.is_none_or(|it| {
+            disk.holds(group(partition), it.index, it.term)
+                || has_left && disk.held_until_cleared(group(partition), it.index, it.term)
+        });
         invariant!(
             self,
             is_stored,
