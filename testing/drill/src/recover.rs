@@ -326,12 +326,15 @@ async fn refuses(endpoint: &Endpoint, jobs: &[Job]) -> Result<()> {
 }
 
 /// Ends the pause after a loss. These drills block nothing, so there is nothing to repeat first.
+///
+/// The command's answer cannot show that there was a pause: if it is sent twice, it says "so already".
 pub(crate) fn confirm_blocks(run: &mut Run) -> Result<()> {
+    wait_for(run, "the status to show that the loss has paused payments", |run| {
+        run.status().is_ok_and(|status| status.unconfirmed.operators)
+    })?;
     let (ledger, timeout) = (run.testbed.cluster.id.to_string(), TIMEOUT.as_secs().to_string());
     let words = ["members", "confirm-blocks", "--all", "--ledger", &ledger, "--timeout", &timeout];
-    let report = run_command(run, &words)?;
-    ensure!(report["replayed"] == false, "the loss paused no payments: {report}");
-    Ok(())
+    run_command(run, &words).map(drop)
 }
 
 /// Runs `meridian` with these arguments, as an operator would, and returns its JSON report.

@@ -98,7 +98,11 @@ impl Regions {
         until(|| self.0.spawn(&format!("status {FAR}")).finish().1["mode"] == "normal");
         let confirm =
             format!("members confirm-blocks --all --ledger {} {FAR} --timeout 60", self.far().id);
-        assert_eq!(self.0.succeed(&confirm)["replayed"], false, "the promotion has paused nobody");
+        until(|| {
+            let waits = &self.0.spawn(&format!("status {FAR}")).finish().1["waiting_for"];
+            waits.to_string().contains("confirm-blocks --operators")
+        });
+        self.0.succeed(&confirm);
         assert_eq!(self.0.succeed(&format!("balance 1 {FAR} --timeout 60"))["balance"], balance);
         assert_eq!(self.0.succeed(&format!("verify --wait 60 {FAR}"))["verdict"], "sound");
     }
