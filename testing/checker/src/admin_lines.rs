@@ -126,7 +126,11 @@ impl From<AdminRequest> for Asked {
             Change::Fund(_, amount) => Self::Fund { id, account, amount: Number(amount.get()) },
             Change::Suspend(member) => Self::Suspend { id, member },
             Change::Reinstate(member) => Self::Reinstate { id, member },
-            Change::Withdraw(..) | Change::SetQuota(..) | Change::SetTwoPerson(_) => {
+            Change::Withdraw(..)
+            | Change::SetQuota(..)
+            | Change::SetTwoPerson(_)
+            | Change::StopDebits(_)
+            | Change::ResumeDebits(_) => {
                 unreachable!("the API has no call to {change}")
             }
         }

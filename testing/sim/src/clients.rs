@@ -392,6 +392,7 @@ fn seen(reply: &Reply) -> impl Iterator<Item = Seen> {
             DeclineReason::AccountBlocked => Some(Seen::DeclinedForBlock),
             DeclineReason::AccountClosed => Some(Seen::DeclinedForClosure),
             DeclineReason::DeadlinePassed | DeclineReason::TooManyHolds => None,
+            DeclineReason::DebitsStopped => None,
         },
         Reply::Changed { replayed: true, .. } => Some(Seen::ChangeReplayed),
         Reply::Changed { refusal: None, .. } => Some(Seen::Changed),

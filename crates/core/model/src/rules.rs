@@ -49,6 +49,9 @@ impl Rules {
     /// two-person rule.
     pub const OVERSIGHT: Self = Self::V4;
 
+    /// The rules that let the house limit what a member pays, without suspending it.
+    pub const RISK: Self = Self::V9;
+
     pub const fn get(self) -> u8 {
         self.0
     }

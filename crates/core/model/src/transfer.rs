@@ -81,9 +81,11 @@ pub enum DeclineReason {
     AccountBlocked,
     AccountClosed,
     Overflow,
-    // A plain transfer is never declined for the remaining reasons.
+    // A plain transfer is never declined for these two reasons.
     DeadlinePassed,
     TooManyHolds,
+    /// An operator has stopped the debits of the payer's member.
+    DebitsStopped,
 }
 
 /// What an ID was used for and how that ended. It never changes, so any replica may repeat it.

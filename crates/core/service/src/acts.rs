@@ -58,6 +58,8 @@ impl Call {
                 AdminAction::Change(change) => match change {
                     Change::Fund(..) | Change::Withdraw(..) | Change::SetLimit(..) => true,
                     Change::SetTwoPerson(is_on) => !is_on,
+                    Change::ResumeDebits(_) => true,
+                    Change::StopDebits(_) => false,
                     Change::Block(_) | Change::Unblock(_) | Change::Close(_) => false,
                     Change::Suspend(_) | Change::Reinstate(_) | Change::SetQuota(..) => false,
                 },

@@ -217,6 +217,8 @@ impl Operation {
             Change::Unblock(_) | Change::Reinstate(_) => Self::Release,
             Change::SetTwoPerson(true) | Change::SetQuota(_, 0) => Self::Restrict,
             Change::SetTwoPerson(false) => Self::Release,
+            Change::StopDebits(_) => Self::Restrict,
+            Change::ResumeDebits(_) => Self::Release,
             Change::SetLimit(_, limit) if limit.get() == 0 => Self::Restrict,
             Change::SetLimit(..) | Change::SetQuota(..) => Self::SetLimit,
         }

@@ -49,7 +49,7 @@ impl Status {
                 DeclineReason::InsufficientFunds => "AM04",
                 DeclineReason::UnknownAccount => "AC01",
                 DeclineReason::AccountClosed => "AC04",
-                DeclineReason::AccountBlocked => "AC06",
+                DeclineReason::AccountBlocked | DeclineReason::DebitsStopped => "AC06",
                 DeclineReason::DeadlinePassed => "AB01",
                 DeclineReason::Overflow | DeclineReason::TooManyHolds => UNSPECIFIED,
             },

@@ -139,7 +139,7 @@ pub fn time(unix_ms: u64) -> String {
 #[derive(JsonSchema, Serialize)]
 #[schemars(extend("enum" = [
     "block", "unblock", "close", "set_limit", "fund", "suspend", "reinstate", "withdraw",
-    "set_quota", "two_person_on", "two_person_off",
+    "set_quota", "two_person_on", "two_person_off", "stop_debits", "resume_debits",
 ]))]
 pub(crate) struct ChangeAction(pub &'static str);
 
@@ -191,6 +191,8 @@ impl ChangeAndOutcome {
             Change::Withdraw(_, it) => Self { amount: Some(it.into()), ..plain("withdraw") },
             Change::Suspend(member) => of_member("suspend", member),
             Change::Reinstate(member) => of_member("reinstate", member),
+            Change::StopDebits(member) => of_member("stop_debits", member),
+            Change::ResumeDebits(member) => of_member("resume_debits", member),
             Change::SetQuota(member, it) => {
                 Self { quota: Some(it), ..of_member("set_quota", member) }
             }

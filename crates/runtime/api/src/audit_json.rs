@@ -40,7 +40,7 @@ struct Entry {
         "propose", "approve", "cancel", "revoke", "set_rate_limit", "drain", "undrain", "evict",
         "end_eviction", "set_eviction_threshold", "change_machines", "backup", "copy", "verify",
         "recover", "restore", "finish_backup", "verify_sound", "verify_unsound", "backup_sound",
-        "backup_unsound", "vouch",
+        "backup_unsound", "vouch", "stop_debits", "resume_debits",
         "confirm_own_blocks", "confirm_operators_blocks", "confirm_members_blocks", "confirm_all_blocks",
     ]))]
     action: String,
@@ -105,7 +105,7 @@ enum RefusalOrDecline {
     Refusal(Refusal),
     #[schemars(extend("enum" = [
         "insufficient_funds", "unknown_account", "account_blocked", "account_closed", "overflow",
-        "deadline_passed", "too_many_holds",
+        "deadline_passed", "too_many_holds", "debits_stopped",
     ]))]
     Decline(&'static str),
 }

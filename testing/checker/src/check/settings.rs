@@ -53,6 +53,7 @@ impl AccountSettings {
                 self.suspensions.entry(member).or_default().push((span, false))
             }
             Change::Fund(..) | Change::Withdraw(..) | Change::SetQuota(..) => {}
+            Change::StopDebits(_) | Change::ResumeDebits(_) => {}
             Change::SetTwoPerson(is_on) => self.two_person_rule.push((span, is_on)),
         }
     }

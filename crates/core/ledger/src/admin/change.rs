@@ -45,6 +45,8 @@ impl Admin {
             }
             Change::SetQuota(..) => Ok(()),
             Change::SetTwoPerson(_) => require(!self.oversight.is_off(), Refusal::NotEnabled),
+            _ if books.rules() < Rules::RISK => Err(Refusal::NotEnabled),
+            Change::StopDebits(_) | Change::ResumeDebits(_) => Ok(()),
         }
     }
 
@@ -70,6 +72,8 @@ impl Admin {
                 books.state.payments.quotas.allow(member, accounts)
             }
             Change::SetTwoPerson(is_on) => self.oversight.is_two_person = is_on,
+            Change::StopDebits(member) => _ = books.state.stopped.insert(member),
+            Change::ResumeDebits(member) => _ = books.state.stopped.remove(&member),
         }
         if let Some(before) = before
             && !matches!(change, Change::Fund(..) | Change::Withdraw(..))

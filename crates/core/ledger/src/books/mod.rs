@@ -114,6 +114,9 @@ pub(crate) struct State {
     /// It is `None` unless payments wait after a loss.
     #[serde(skip)]
     pub pause: Option<Pause>,
+    /// The members whose debits an operator has stopped.
+    #[serde(skip)]
+    pub stopped: BTreeSet<MemberId>,
     /// The legs that operators have asked for in the running epoch. It is empty between epochs, and is not stored.
     #[serde(skip)]
     pub operators_legs: BTreeSet<(PaymentKind, Transfer)>,
@@ -141,6 +144,7 @@ impl State {
             incoming: None,
             paused_openings: BTreeSet::new(),
             pause: None,
+            stopped: BTreeSet::new(),
             operators_legs: BTreeSet::new(),
         }
     }

@@ -7,10 +7,10 @@
 //! Invariant (P3): a debit succeeds only if the funds that the payer certainly has cover it.
 //!
 //! Invariant (P6): it is declined for funds only if the most that the payer may have does not.
+//!
+//! Invariant (P15): none succeeds while its member's debits are stopped.
 
-use std::collections::BTreeSet;
-
-use model::{Amount, DeclineReason, MemberId, Outcome, Transfer};
+use model::{Amount, DeclineReason, Outcome, Transfer};
 
 use crate::answers::BindingAnswers;
 use crate::books::State;
@@ -45,9 +45,11 @@ impl Quote {
     /// The funds of an account of this partition, which are known exactly. The epoch's own credits do not
     /// count.
     #[inline]
-    pub(super) fn of(row: &Row, held: i128, suspended: &BTreeSet<MemberId>) -> Self {
+    pub(super) fn of(row: &Row, held: i128, state: &State) -> Self {
         let funds = row.balance.spendable(row.limit) - held;
-        let refusal = row.account(suspended).status.refusal();
+        let refusal = row.account(&state.suspended).status.refusal().or_else(|| {
+            state.stopped.contains(&row.member).then_some(DeclineReason::DebitsStopped)
+        });
         refusal.map_or(Self::Funds { least: funds, most: funds }, Self::Decline)
     }
 }

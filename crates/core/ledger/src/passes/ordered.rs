@@ -115,7 +115,7 @@ impl Books {
                     return Ok(Quote::Paused);
                 }
                 let held = self.held(transfer.debit);
-                let exact = Quote::of(self.accounts.row(row), held, &self.state.suspended);
+                let exact = Quote::of(self.accounts.row(row), held, &self.state);
                 let Quote::Funds { most, .. } = exact else { return Ok(exact) };
                 let rivals = wanted[&transfer.debit] - own[&transfer.debit];
                 // However much the rivals want, they cannot take more than there is.

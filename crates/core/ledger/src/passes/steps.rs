@@ -339,7 +339,7 @@ impl Books {
         let row = number.map(|number| self.accounts.row(number));
         let payer = match row {
             _ if self.is_late(step) => Quote::Decline(DeclineReason::DeadlinePassed),
-            Some(row) => Quote::of(row, self.held(debit), &self.state.suspended),
+            Some(row) => Quote::of(row, self.held(debit), &self.state),
             None => Quote::Decline(DeclineReason::UnknownAccount),
         };
         let outcome = decide_debit(step.payment.legs.total(), payer, legs, &self.answers, request);

@@ -327,7 +327,7 @@ impl Books {
         let mut row =
             row.filter(|_| !transfer.is_reservation()).map(|row| self.accounts.row_mut(row));
         let payer = row.as_ref().map_or(Quote::Decline(DeclineReason::UnknownAccount), |row| {
-            Quote::of(row, held, &self.state.suspended)
+            Quote::of(row, held, &self.state)
         });
         let request = || Intent::Payment(transfer.into());
         let outcome =

@@ -18,6 +18,10 @@ use serde::{Serialize, Serializer};
 use crate::Admin;
 use crate::books::State;
 
+// A part that few ledgers use is left out while it is empty, and otherwise follows its mark. Such parts come just
+// before the pause, whose first byte is 0 or 1.
+const STOPPED_MARK: u8 = 2;
+
 /// Everything that is replicated, apart from the accounts. It reads as the state of the books.
 #[derive(Clone, Debug)]
 pub(crate) struct StoredState {
@@ -52,6 +56,9 @@ impl Serialize for StoredState {
             out.serialize_element(&(&books.incoming, &admin.voting_keys))?;
         }
         out.serialize_element(&(&books.paused_openings, admin.awaits_two_person))?;
+        if !books.stopped.is_empty() {
+            out.serialize_element(&(STOPPED_MARK, &books.stopped))?;
+        }
         out.serialize_element(&books.pause)?;
         out.end()
     }
@@ -90,6 +97,9 @@ impl StoredState {
             (books.paused_openings, admin.awaits_two_person) = decoder.take()?;
         }
         if version >= 19 {
+            if decoder.skip(STOPPED_MARK) {
+                books.stopped = decoder.take()?;
+            }
             books.pause = decoder.take()?;
         }
         Ok(Self { books, admin })

@@ -28,6 +28,10 @@ pub enum Change {
     SetQuota(MemberId, u32),
     /// Turns the two-person rule on or off. It is refused before `Rules::OVERSIGHT`.
     SetTwoPerson(bool),
+    /// The member's payments, holds and returns are declined. Credits, fundings, withdrawals and the ends of
+    /// its holds go on. Like the remaining changes, it is refused before `Rules::RISK`.
+    StopDebits(MemberId),
+    ResumeDebits(MemberId),
 }
 
 impl Change {
@@ -40,9 +44,8 @@ impl Change {
             | Self::SetLimit(account, _)
             | Self::Fund(account, _)
             | Self::Withdraw(account, _) => Some(account),
-            Self::Suspend(_) | Self::Reinstate(_) | Self::SetQuota(..) | Self::SetTwoPerson(_) => {
-                None
-            }
+            Self::Suspend(_) | Self::Reinstate(_) | Self::SetQuota(..) => None,
+            Self::SetTwoPerson(_) | Self::StopDebits(_) | Self::ResumeDebits(_) => None,
         }
     }
 }
@@ -69,6 +72,8 @@ impl fmt::Display for Change {
             }
             Self::SetTwoPerson(true) => formatter.write_str("turn the two-person rule on"),
             Self::SetTwoPerson(false) => formatter.write_str("turn the two-person rule off"),
+            Self::StopDebits(member) => write!(formatter, "stop the debits of member {member}"),
+            Self::ResumeDebits(member) => write!(formatter, "resume the debits of member {member}"),
         }
     }
 }

@@ -109,11 +109,13 @@ impl Growth {
     fn of_action(action: AdminAction) -> Self {
         let AdminAction::Change(change) = action else { return Self::Routine(CUTOFF_BYTES) };
         match change {
-            Change::Block(_) | Change::Suspend(_) | Change::SetTwoPerson(true) => {
-                Self::Urgent(ACT_BYTES)
-            }
+            Change::Block(_)
+            | Change::Suspend(_)
+            | Change::StopDebits(_)
+            | Change::SetTwoPerson(true) => Self::Urgent(ACT_BYTES),
             Change::Unblock(_)
             | Change::Reinstate(_)
+            | Change::ResumeDebits(_)
             | Change::SetTwoPerson(false)
             | Change::Close(_)
             | Change::SetLimit(..)

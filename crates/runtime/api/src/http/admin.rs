@@ -90,7 +90,7 @@ pub(super) async fn make_change(session: Caller, request: Request) -> Response {
 /// closed, and closing is permanent. `withdraw` takes `amount` of an account's
 /// available funds to the issuer, and `set_quota` lets `member` open `quota` accounts by itself,
 /// for all time. `two_person_on` and `two_person_off` switch the two-person rule, and
-/// take no field.
+/// take no field. `stop_debits` declines the new payments, holds and returns of `member` until `resume_debits`.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 #[schemars(rename = "Change")]
@@ -141,11 +141,14 @@ fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
         }
         "suspend" => Change::Suspend(the_member()?),
         "reinstate" => Change::Reinstate(the_member()?),
+        "stop_debits" => Change::StopDebits(the_member()?),
+        "resume_debits" => Change::ResumeDebits(the_member()?),
         "two_person_on" => Change::SetTwoPerson(true),
         "two_person_off" => Change::SetTwoPerson(false),
         _ => {
             let message = "action must be block, unblock, close, set_limit, fund, withdraw, \
-                set_quota, suspend, reinstate, two_person_on or two_person_off";
+                set_quota, suspend, reinstate, stop_debits, resume_debits, \
+                two_person_on or two_person_off";
             return Err(Problem::invalid("unknown_action", message));
         }
     };

@@ -33,6 +33,8 @@ pub(super) fn encode_change(id: AdminOpId, change: Change) -> proto::Change {
         Change::SetTwoPerson(is_on) => change::Action::SetTwoPerson(is_on),
         Change::Suspend(member) => change::Action::Suspend(member.get().into()),
         Change::Reinstate(member) => change::Action::Reinstate(member.get().into()),
+        Change::StopDebits(member) => change::Action::StopDebits(member.get().into()),
+        Change::ResumeDebits(member) => change::Action::ResumeDebits(member.get().into()),
         Change::Withdraw(account, amount) => change::Action::Withdraw(proto::Funding {
             account: account.get(),
             amount: amount.get(),
@@ -63,6 +65,8 @@ pub(super) fn decode_change(
         change::Action::SetTwoPerson(is_on) => Change::SetTwoPerson(is_on),
         change::Action::Suspend(member) => Change::Suspend(u64::from(member).try_into()?),
         change::Action::Reinstate(member) => Change::Reinstate(u64::from(member).try_into()?),
+        change::Action::StopDebits(member) => Change::StopDebits(u64::from(member).try_into()?),
+        change::Action::ResumeDebits(member) => Change::ResumeDebits(u64::from(member).try_into()?),
         change::Action::Withdraw(it) => {
             Change::Withdraw(it.account.try_into()?, it.amount.try_into()?)
         }
