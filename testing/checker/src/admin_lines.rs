@@ -130,7 +130,9 @@ impl From<AdminRequest> for Asked {
             | Change::SetQuota(..)
             | Change::SetTwoPerson(_)
             | Change::StopDebits(_)
-            | Change::ResumeDebits(_) => {
+            | Change::ResumeDebits(_)
+            | Change::SetCap(..)
+            | Change::ClearCap(_) => {
                 unreachable!("the API has no call to {change}")
             }
         }

@@ -393,6 +393,7 @@ fn seen(reply: &Reply) -> impl Iterator<Item = Seen> {
             DeclineReason::AccountClosed => Some(Seen::DeclinedForClosure),
             DeclineReason::DeadlinePassed | DeclineReason::TooManyHolds => None,
             DeclineReason::DebitsStopped => None,
+            DeclineReason::CapExceeded => None,
         },
         Reply::Changed { replayed: true, .. } => Some(Seen::ChangeReplayed),
         Reply::Changed { refusal: None, .. } => Some(Seen::Changed),

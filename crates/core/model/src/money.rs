@@ -82,3 +82,35 @@ impl TryFrom<u64> for OverdraftLimit {
         (units <= Amount::MAX.0).then_some(Self(units)).ok_or(Invalid::Limit)
     }
 }
+
+/// A figure of a [`Cap`], from 0 to 2^63 − 1.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(try_from = "u64")]
+pub struct CapAmount(u64);
+
+impl CapAmount {
+    pub fn get(self) -> u64 {
+        self.0
+    }
+
+    pub fn wide(self) -> i128 {
+        self.0.into()
+    }
+}
+
+impl TryFrom<u64> for CapAmount {
+    type Error = Invalid;
+
+    fn try_from(units: u64) -> Result<Self, Invalid> {
+        (units <= Amount::MAX.0).then_some(Self(units)).ok_or(Invalid::Cap)
+    }
+}
+
+/// A member's net debit cap.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Cap {
+    /// The greatest net debit that the member's own payments may cause.
+    pub limit: CapAmount,
+    /// Less headroom than this is low. No payment's outcome depends on it.
+    pub warn_below: CapAmount,
+}

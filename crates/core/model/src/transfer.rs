@@ -86,6 +86,8 @@ pub enum DeclineReason {
     TooManyHolds,
     /// An operator has stopped the debits of the payer's member.
     DebitsStopped,
+    /// It would leave the payer's member past its net debit cap.
+    CapExceeded,
 }
 
 /// What an ID was used for and how that ended. It never changes, so any replica may repeat it.
@@ -112,4 +114,6 @@ pub enum Invalid {
     OpeningPastLimit,
     #[error("the debit and the credit name the same account")]
     SameAccount,
+    #[error("a cap and its warning are whole numbers of minor units from 0 to 9223372036854775807")]
+    Cap,
 }

@@ -47,7 +47,7 @@ impl From<ProposalQuery> for Call {
 
 impl Call {
     /// Whether an operator needs an approval for this call while the two-person rule is on. A new limit
-    /// counts, but the ledger lets one through that is no higher than the old.
+    /// or cap counts, but the ledger lets one through that is no higher than the old.
     pub fn is_grave(&self) -> bool {
         match self {
             Self::OpenAccounts(openings, _) => {
@@ -60,6 +60,7 @@ impl Call {
                     Change::SetTwoPerson(is_on) => !is_on,
                     Change::ResumeDebits(_) => true,
                     Change::StopDebits(_) => false,
+                    Change::SetCap(..) | Change::ClearCap(_) => true,
                     Change::Block(_) | Change::Unblock(_) | Change::Close(_) => false,
                     Change::Suspend(_) | Change::Reinstate(_) | Change::SetQuota(..) => false,
                 },

@@ -219,6 +219,9 @@ impl Operation {
             Change::SetTwoPerson(false) => Self::Release,
             Change::StopDebits(_) => Self::Restrict,
             Change::ResumeDebits(_) => Self::Release,
+            Change::SetCap(_, cap) if cap.limit.get() == 0 => Self::Restrict,
+            Change::SetCap(..) => Self::SetLimit,
+            Change::ClearCap(_) => Self::Release,
             Change::SetLimit(_, limit) if limit.get() == 0 => Self::Restrict,
             Change::SetLimit(..) | Change::SetQuota(..) => Self::SetLimit,
         }

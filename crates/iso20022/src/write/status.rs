@@ -46,7 +46,7 @@ impl Status {
             Self::Expired => "AB05",
             Self::UnknownPayee => "RC01",
             Self::Declined(reason) => match reason {
-                DeclineReason::InsufficientFunds => "AM04",
+                DeclineReason::InsufficientFunds | DeclineReason::CapExceeded => "AM04",
                 DeclineReason::UnknownAccount => "AC01",
                 DeclineReason::AccountClosed => "AC04",
                 DeclineReason::AccountBlocked | DeclineReason::DebitsStopped => "AC06",

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::json::{
-    AccountNumber, Amount, Count, Member, OrderId, OverdraftLimit, Sum, Time, sorted,
+    AccountNumber, Amount, CapAmount, Count, Member, OrderId, OverdraftLimit, Sum, Time, sorted,
 };
 
 /// The last instant that RFC 3339 can write.
@@ -140,6 +140,7 @@ pub fn time(unix_ms: u64) -> String {
 #[schemars(extend("enum" = [
     "block", "unblock", "close", "set_limit", "fund", "suspend", "reinstate", "withdraw",
     "set_quota", "two_person_on", "two_person_off", "stop_debits", "resume_debits",
+    "set_cap", "clear_cap",
 ]))]
 pub(crate) struct ChangeAction(pub &'static str);
 
@@ -157,6 +158,10 @@ pub(crate) struct ChangeAndOutcome {
     pub amount: Option<Amount>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub quota: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cap: Option<CapAmount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub warn_below: Option<CapAmount>,
     #[schemars(extend("enum" = ["done", "refused"]))]
     pub outcome: &'static str,
     pub reason: Option<Refusal>,
@@ -175,6 +180,8 @@ impl ChangeAndOutcome {
             overdraft_limit: None,
             amount: None,
             quota: None,
+            cap: None,
+            warn_below: None,
             outcome: if refusal.is_some() { "refused" } else { "done" },
             reason: refusal,
             message: refusal.map(|it| it.to_string()),
@@ -193,6 +200,12 @@ impl ChangeAndOutcome {
             Change::Reinstate(member) => of_member("reinstate", member),
             Change::StopDebits(member) => of_member("stop_debits", member),
             Change::ResumeDebits(member) => of_member("resume_debits", member),
+            Change::SetCap(member, it) => Self {
+                cap: Some(it.limit.into()),
+                warn_below: Some(it.warn_below.into()),
+                ..of_member("set_cap", member)
+            },
+            Change::ClearCap(member) => of_member("clear_cap", member),
             Change::SetQuota(member, it) => {
                 Self { quota: Some(it), ..of_member("set_quota", member) }
             }

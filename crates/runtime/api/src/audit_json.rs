@@ -10,7 +10,9 @@ use serde_json::Value;
 use wire::text;
 
 use crate::admin_json::ChangeAndOutcome;
-use crate::json::{AccountNumber, Act, Amount, Count, Member, OrderId, Sum, Time, sorted};
+use crate::json::{
+    AccountNumber, Act, Amount, CapAmount, Count, Member, OrderId, Sum, Time, sorted,
+};
 use crate::outcome_and_reason;
 
 #[derive(JsonSchema, Serialize)]
@@ -40,7 +42,7 @@ struct Entry {
         "propose", "approve", "cancel", "revoke", "set_rate_limit", "drain", "undrain", "evict",
         "end_eviction", "set_eviction_threshold", "change_machines", "backup", "copy", "verify",
         "recover", "restore", "finish_backup", "verify_sound", "verify_unsound", "backup_sound",
-        "backup_unsound", "vouch", "stop_debits", "resume_debits",
+        "backup_unsound", "vouch", "stop_debits", "resume_debits", "set_cap", "clear_cap",
         "confirm_own_blocks", "confirm_operators_blocks", "confirm_members_blocks", "confirm_all_blocks",
     ]))]
     action: String,
@@ -67,6 +69,10 @@ struct Entry {
     overdraft_limit: Option<Sum>,
     #[serde(skip_serializing_if = "Option::is_none")]
     quota: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cap: Option<CapAmount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    warn_below: Option<CapAmount>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cutoff: Option<Count>,
     /// The version of the rules to which an upgrade switched the ledger.
@@ -105,7 +111,7 @@ enum RefusalOrDecline {
     Refusal(Refusal),
     #[schemars(extend("enum" = [
         "insufficient_funds", "unknown_account", "account_blocked", "account_closed", "overflow",
-        "deadline_passed", "too_many_holds", "debits_stopped",
+        "deadline_passed", "too_many_holds", "debits_stopped", "cap_exceeded",
     ]))]
     Decline(&'static str),
 }
@@ -226,6 +232,8 @@ fn changed(it: ChangeAndOutcome) -> Entry {
         overdraft_limit: it.overdraft_limit.map(|limit| Sum::of(limit.0)),
         amount: it.amount,
         quota: it.quota,
+        cap: it.cap,
+        warn_below: it.warn_below,
         outcome: it.outcome,
         reason: Some(Reason { reason: it.reason.map(RefusalOrDecline::Refusal) }),
         message: it.message,

@@ -72,6 +72,17 @@ impl From<ledger::OverdraftLimit> for OverdraftLimit {
     }
 }
 
+/// A figure of a net debit cap, from 0 to 2^63 - 1.
+#[derive(Clone, Debug, JsonSchema, Serialize)]
+#[schemars(extend("pattern" = "^[0-9]+$", "examples" = ["500000"]))]
+pub(crate) struct CapAmount(String);
+
+impl From<ledger::CapAmount> for CapAmount {
+    fn from(it: ledger::CapAmount) -> Self {
+        Self(it.get().to_string())
+    }
+}
+
 /// A sum in minor units, which may exceed 64 bits.
 #[derive(Clone, Debug, JsonSchema, Serialize)]
 #[schemars(extend("pattern" = "^-?[0-9]+$"))]

@@ -166,7 +166,7 @@ impl From<Invalid> for Problem {
     fn from(invalid: Invalid) -> Self {
         let reason = match invalid {
             Invalid::Account => "invalid_account",
-            Invalid::Amount => "invalid_amount",
+            Invalid::Amount | Invalid::Cap => "invalid_amount",
             Invalid::Limit => "invalid_overdraft_limit",
             Invalid::Member => "invalid_member",
             Invalid::OpeningPastLimit => "opening_past_limit",

@@ -405,7 +405,7 @@ macro_rules! numbered {
 }
 
 numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
-numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow, DeadlinePassed, TooManyHolds, DebitsStopped);
+numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow, DeadlinePassed, TooManyHolds, DebitsStopped, CapExceeded);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict, MemberSuspended, TooManyMembers);
 numbered!(OwnAct, audit_entry::changed_own::Act: Open, Block, Unblock);
 numbered!(PaymentKind, audit_entry::paid::Kind: Pay, Hold, Post, Void, Return);

@@ -77,6 +77,10 @@ pub fn limit(text: &str) -> Result<OverdraftLimit, Problem> {
     whole(text, Invalid::Limit)
 }
 
+pub fn cap_amount(text: &str) -> Result<model::CapAmount, Problem> {
+    whole(text, Invalid::Cap)
+}
+
 pub fn member(text: &str) -> Result<MemberId, Problem> {
     whole(text, Invalid::Member)
 }

@@ -54,6 +54,7 @@ impl AccountSettings {
             }
             Change::Fund(..) | Change::Withdraw(..) | Change::SetQuota(..) => {}
             Change::StopDebits(_) | Change::ResumeDebits(_) => {}
+            Change::SetCap(..) | Change::ClearCap(_) => {}
             Change::SetTwoPerson(is_on) => self.two_person_rule.push((span, is_on)),
         }
     }

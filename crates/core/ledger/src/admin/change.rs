@@ -47,6 +47,7 @@ impl Admin {
             Change::SetTwoPerson(_) => require(!self.oversight.is_off(), Refusal::NotEnabled),
             _ if books.rules() < Rules::RISK => Err(Refusal::NotEnabled),
             Change::StopDebits(_) | Change::ResumeDebits(_) => Ok(()),
+            Change::SetCap(..) | Change::ClearCap(_) => Ok(()),
         }
     }
 
@@ -74,6 +75,8 @@ impl Admin {
             Change::SetTwoPerson(is_on) => self.oversight.is_two_person = is_on,
             Change::StopDebits(member) => _ = books.state.stopped.insert(member),
             Change::ResumeDebits(member) => _ = books.state.stopped.remove(&member),
+            Change::SetCap(member, cap) => books.state.caps.set(member, cap),
+            Change::ClearCap(member) => books.state.caps.clear(member),
         }
         if let Some(before) = before
             && !matches!(change, Change::Fund(..) | Change::Withdraw(..))

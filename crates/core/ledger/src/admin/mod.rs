@@ -154,6 +154,9 @@ impl Books {
             AdminAction::Change(Change::SetLimit(account, limit)) => {
                 Some(Directive::LowerLimit(op.id, account, limit, self.mandates.of(origin)?.round))
             }
+            AdminAction::Change(Change::SetCap(member, cap)) => {
+                Some(Directive::LowerCap(op.id, member, cap, self.mandates.of(origin)?.round))
+            }
             _ => None,
         }
     }
@@ -241,6 +244,13 @@ impl Admin {
                         Some(Report::NeedsApproval(id, round))
                     } else {
                         self.decide_change(books, id, &Change::SetLimit(account, limit))
+                    }
+                }
+                Directive::LowerCap(id, member, cap, round) => {
+                    if books.state.caps.of(member).is_some_and(|it| it.limit < cap.limit) {
+                        Some(Report::NeedsApproval(id, round))
+                    } else {
+                        self.decide_change(books, id, &Change::SetCap(member, cap))
                     }
                 }
                 Directive::BeginWithTwoPerson => {

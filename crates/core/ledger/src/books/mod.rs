@@ -5,6 +5,7 @@
 //! | `booking` | The only two ways in which a balance is written. Start here |
 //! | `account_table`, `account_index`, `directory` | The accounts, by number and by member |
 //! | `blocking`, `quotas` | What members may do to their own accounts |
+//! | `caps` | The members' net debit caps |
 //! | `pause` | Whose payments wait after a loss |
 //! | `dedup_window`, `payments`, `basis` | The latest decisions |
 //! | `holds`, `incoming` | The open holds, and the room that they reserve in the accounts that they will credit |
@@ -22,6 +23,7 @@ pub(crate) mod basis;
 pub(crate) mod blocking;
 pub(crate) mod booking;
 pub(crate) mod cache;
+pub(crate) mod caps;
 mod checked_table;
 pub(crate) mod declines;
 pub(crate) mod dedup_window;
@@ -53,6 +55,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::answers::BindingAnswers;
 use crate::books::account_table::{AccountTable, RowChecksum};
+use crate::books::caps::Caps;
 use crate::books::dedup_window::DedupWindow;
 use crate::books::directory::Directory;
 use crate::books::feeds::Feeds;
@@ -117,6 +120,8 @@ pub(crate) struct State {
     /// The members whose debits an operator has stopped.
     #[serde(skip)]
     pub stopped: BTreeSet<MemberId>,
+    #[serde(skip)]
+    pub caps: Caps,
     /// The legs that operators have asked for in the running epoch. It is empty between epochs, and is not stored.
     #[serde(skip)]
     pub operators_legs: BTreeSet<(PaymentKind, Transfer)>,
@@ -145,6 +150,7 @@ impl State {
             paused_openings: BTreeSet::new(),
             pause: None,
             stopped: BTreeSet::new(),
+            caps: Caps::default(),
             operators_legs: BTreeSet::new(),
         }
     }

@@ -1,8 +1,9 @@
 //! What the admin partition and the others tell each other with their votes.
 
 use model::{
-    AccountId, AdminAction, AdminOpId, Approval, Attribution, AuditAction, Confirmation, CutTag,
-    CutoffTotals, OverdraftLimit, PaymentKind, Refusal, Rules, Transfer, VerifyId,
+    AccountId, AdminAction, AdminOpId, Approval, Attribution, AuditAction, Cap, Confirmation,
+    CutTag, CutoffTotals, MemberId, OverdraftLimit, PaymentKind, Refusal, Rules, Transfer,
+    VerifyId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,8 @@ pub(crate) enum Directive {
     BeginWithTwoPerson,
     StandbyCut(CutTag),
     ConfirmBlocks(Confirmation),
+    /// Like [`Self::LowerLimit`], for a net debit cap. A member's first cap lowers it.
+    LowerCap(AdminOpId, MemberId, Cap, u8),
 }
 
 /// What a partition tells the admin partition in the epoch after that. A change that was made needs
@@ -37,7 +40,7 @@ pub(crate) enum Report {
     Totals(AdminOpId, CutoffTotals),
     /// What came of a command that has a mandate.
     Act(Box<(Attribution, Option<Approval>, AuditAction)>),
-    /// A [`Directive::LowerLimit`] would have raised the limit, and was left out.
+    /// A [`Directive::LowerLimit`] or a [`Directive::LowerCap`] would have raised it, and was left out.
     NeedsApproval(AdminOpId, u8),
     /// The change was left out, because its result would contradict [what the operator was told](crate::Told),
     /// or because it would move the money of a member that is paused.

@@ -21,6 +21,7 @@ use crate::books::State;
 // A part that few ledgers use is left out while it is empty, and otherwise follows its mark. Such parts come just
 // before the pause, whose first byte is 0 or 1.
 const STOPPED_MARK: u8 = 2;
+const CAPS_MARK: u8 = 3;
 
 /// Everything that is replicated, apart from the accounts. It reads as the state of the books.
 #[derive(Clone, Debug)]
@@ -58,6 +59,9 @@ impl Serialize for StoredState {
         out.serialize_element(&(&books.paused_openings, admin.awaits_two_person))?;
         if !books.stopped.is_empty() {
             out.serialize_element(&(STOPPED_MARK, &books.stopped))?;
+        }
+        if !books.caps.is_empty() {
+            out.serialize_element(&(CAPS_MARK, &books.caps))?;
         }
         out.serialize_element(&books.pause)?;
         out.end()
@@ -99,6 +103,9 @@ impl StoredState {
         if version >= 19 {
             if decoder.skip(STOPPED_MARK) {
                 books.stopped = decoder.take()?;
+            }
+            if decoder.skip(CAPS_MARK) {
+                books.caps = decoder.take()?;
             }
             books.pause = decoder.take()?;
         }

@@ -5,7 +5,7 @@ use std::fmt;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, MemberId, OverdraftLimit};
+use crate::{AccountId, Amount, Cap, MemberId, OverdraftLimit};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Change {
@@ -32,6 +32,9 @@ pub enum Change {
     /// its holds go on. Like the remaining changes, it is refused before `Rules::RISK`.
     StopDebits(MemberId),
     ResumeDebits(MemberId),
+    /// Limits the member's net debit over all its accounts. It may be lower than what is in use.
+    SetCap(MemberId, Cap),
+    ClearCap(MemberId),
 }
 
 impl Change {
@@ -46,6 +49,7 @@ impl Change {
             | Self::Withdraw(account, _) => Some(account),
             Self::Suspend(_) | Self::Reinstate(_) | Self::SetQuota(..) => None,
             Self::SetTwoPerson(_) | Self::StopDebits(_) | Self::ResumeDebits(_) => None,
+            Self::SetCap(..) | Self::ClearCap(_) => None,
         }
     }
 }
@@ -74,6 +78,15 @@ impl fmt::Display for Change {
             Self::SetTwoPerson(false) => formatter.write_str("turn the two-person rule off"),
             Self::StopDebits(member) => write!(formatter, "stop the debits of member {member}"),
             Self::ResumeDebits(member) => write!(formatter, "resume the debits of member {member}"),
+            Self::SetCap(member, Cap { limit, warn_below }) => write!(
+                formatter,
+                "set the net debit cap of member {member} to {}, with a warning below {}",
+                limit.get(),
+                warn_below.get()
+            ),
+            Self::ClearCap(member) => {
+                write!(formatter, "clear the net debit cap of member {member}")
+            }
         }
     }
 }

@@ -119,6 +119,8 @@ impl Growth {
             | Change::SetTwoPerson(false)
             | Change::Close(_)
             | Change::SetLimit(..)
+            | Change::SetCap(..)
+            | Change::ClearCap(_)
             | Change::SetQuota(..) => Self::Routine(ACT_BYTES),
             Change::Fund(..) | Change::Withdraw(..) => Self::Unbounded,
         }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, Request};
 use axum::http::Uri;
-use ledger::{AdminAction, AdminOp, AdminOpId, Change, CutoffNumber};
+use ledger::{AdminAction, AdminOp, AdminOpId, Cap, Change, CutoffNumber};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_json::Value;
@@ -16,7 +16,9 @@ use super::pages::parameters;
 use super::request::{self, Field, object, string};
 use super::response::refusal;
 use super::{Caller, ErrorResponse, SMALL_BYTES_MAX};
-use crate::json::{AccountNumber, Amount, Count, Member, OrderId, OverdraftLimit, PageLimit};
+use crate::json::{
+    AccountNumber, Amount, CapAmount, Count, Member, OrderId, OverdraftLimit, PageLimit,
+};
 use crate::{admin_json, audit_json};
 
 type Response = Result<Json<Value>, ErrorResponse>;
@@ -91,6 +93,8 @@ pub(super) async fn make_change(session: Caller, request: Request) -> Response {
 /// available funds to the issuer, and `set_quota` lets `member` open `quota` accounts by itself,
 /// for all time. `two_person_on` and `two_person_off` switch the two-person rule, and
 /// take no field. `stop_debits` declines the new payments, holds and returns of `member` until `resume_debits`.
+/// `set_cap` limits the net debit of `member` to `cap` until `clear_cap`. Its headroom is low below `warn_below`, which is
+/// 0 unless it is given.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 #[schemars(rename = "Change")]
@@ -110,6 +114,10 @@ pub(super) struct ChangeFields<'a> {
     amount: Field<'a>,
     #[schemars(with = "Option<u32>")]
     quota: Field<'a>,
+    #[schemars(with = "Option<CapAmount>")]
+    cap: Field<'a>,
+    #[schemars(with = "Option<CapAmount>")]
+    warn_below: Field<'a>,
 }
 
 fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
@@ -121,6 +129,8 @@ fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
         mut overdraft_limit,
         mut amount,
         mut quota,
+        mut cap,
+        mut warn_below,
     } = object(json)?;
     let mut the_account = || string("account", account.take(), text::account);
     let mut the_member = || request::number("member", member.take(), text::member);
@@ -143,18 +153,30 @@ fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
         "reinstate" => Change::Reinstate(the_member()?),
         "stop_debits" => Change::StopDebits(the_member()?),
         "resume_debits" => Change::ResumeDebits(the_member()?),
+        "set_cap" => {
+            let (member, limit) = (the_member()?, string("cap", cap.take(), text::cap_amount)?);
+            let warn_below = match warn_below.take() {
+                None => Default::default(),
+                given => string("warn_below", given, text::cap_amount)?,
+            };
+            Change::SetCap(member, Cap { limit, warn_below })
+        }
+        "clear_cap" => Change::ClearCap(the_member()?),
         "two_person_on" => Change::SetTwoPerson(true),
         "two_person_off" => Change::SetTwoPerson(false),
         _ => {
             let message = "action must be block, unblock, close, set_limit, fund, withdraw, \
                 set_quota, suspend, reinstate, stop_debits, resume_debits, \
-                two_person_on or two_person_off";
+                set_cap, clear_cap, two_person_on or two_person_off";
             return Err(Problem::invalid("unknown_action", message));
         }
     };
     // Refuse fields that the action does not use. For example, an operator who suspends a member
     // and also names an account may have meant to affect only that account.
-    if [account, member, overdraft_limit, amount, quota].iter().any(Option::is_some) {
+    if [account, member, overdraft_limit, amount, quota, cap, warn_below]
+        .iter()
+        .any(Option::is_some)
+    {
         return Err(Problem::invalid(
             "unexpected_field",
             "the request has a field that this action does not take",

@@ -30,7 +30,7 @@ pub struct TransferResult {
     ]))]
     pub outcome: &'static str,
     /// Null if settled, held, voided or expired. Declined: insufficient_funds, unknown_account,
-    /// account_blocked, account_closed, overflow, deadline_passed, too_many_holds, debits_stopped. Conflict:
+    /// account_blocked, account_closed, overflow, deadline_passed, too_many_holds, debits_stopped, cap_exceeded. Conflict:
     /// id_already_used. Forbidden: forbidden, debit_not_open, batch_stopped, approval_required. Retry:
     /// overloaded, other_site_serves, no_quorum, outcome_unknown, witness, draining, rate_limited,
     /// body_too_slow, wrong_checksum, not_started, disk_full, clocks_in_doubt, debit_paused, credit_paused. Invalid: invalid_ledger, invalid_parameter,
@@ -159,6 +159,7 @@ pub(super) fn decline_reason(reason: DeclineReason) -> &'static str {
         DeclineReason::DeadlinePassed => "deadline_passed",
         DeclineReason::TooManyHolds => "too_many_holds",
         DeclineReason::DebitsStopped => "debits_stopped",
+        DeclineReason::CapExceeded => "cap_exceeded",
     }
 }
 

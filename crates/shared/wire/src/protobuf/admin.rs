@@ -1,7 +1,7 @@
 //! Converts admin operations and cut-offs to and from protocol buffers.
 
 use model::{
-    AdminAction, AdminOp, AdminOpId, Change, Cutoff, CutoffNumber, CutoffReport, CutoffTotals,
+    AdminAction, AdminOp, AdminOpId, Cap, Change, Cutoff, CutoffNumber, CutoffReport, CutoffTotals,
     MemberId, MemberTotals, Position, Refusal, Turnover,
 };
 
@@ -35,6 +35,12 @@ pub(super) fn encode_change(id: AdminOpId, change: Change) -> proto::Change {
         Change::Reinstate(member) => change::Action::Reinstate(member.get().into()),
         Change::StopDebits(member) => change::Action::StopDebits(member.get().into()),
         Change::ResumeDebits(member) => change::Action::ResumeDebits(member.get().into()),
+        Change::SetCap(member, cap) => change::Action::SetCap(proto::NewCap {
+            member: member.get().into(),
+            cap: cap.limit.get(),
+            warn_below: cap.warn_below.get(),
+        }),
+        Change::ClearCap(member) => change::Action::ClearCap(member.get().into()),
         Change::Withdraw(account, amount) => change::Action::Withdraw(proto::Funding {
             account: account.get(),
             amount: amount.get(),
@@ -67,6 +73,11 @@ pub(super) fn decode_change(
         change::Action::Reinstate(member) => Change::Reinstate(u64::from(member).try_into()?),
         change::Action::StopDebits(member) => Change::StopDebits(u64::from(member).try_into()?),
         change::Action::ResumeDebits(member) => Change::ResumeDebits(u64::from(member).try_into()?),
+        change::Action::SetCap(it) => {
+            let cap = Cap { limit: it.cap.try_into()?, warn_below: it.warn_below.try_into()? };
+            Change::SetCap(u64::from(it.member).try_into()?, cap)
+        }
+        change::Action::ClearCap(member) => Change::ClearCap(u64::from(member).try_into()?),
         change::Action::Withdraw(it) => {
             Change::Withdraw(it.account.try_into()?, it.amount.try_into()?)
         }
