@@ -22,6 +22,8 @@ pub struct Directory {
     members: HashMap<String, MemberId>,
     /// By agent.
     settlement_accounts: HashMap<String, AccountId>,
+    /// The first of each member's agents that has one.
+    settling_agents: HashMap<MemberId, String>,
     /// One member's row cannot divert another's payments, so the member is part of the key.
     by_iban: HashMap<(MemberId, String), AccountId>,
     owners: HashMap<AccountId, MemberId>,
@@ -66,6 +68,7 @@ impl Directory {
         agree(&mut self.members, agent.clone(), member).ok_or("agent to another member")?;
         agree(&mut self.owners, account, member).ok_or("account to another member")?;
         if iban.is_empty() {
+            self.settling_agents.entry(member).or_insert_with(|| agent.clone());
             agree(&mut self.settlement_accounts, agent, account)
                 .ok_or("agent another settlement account")
         } else {
@@ -79,7 +82,7 @@ impl Directory {
         agent.names.iter().find_map(listed).map(|(name, &member)| (name, member))
     }
 
-    pub fn member(&self, agent: &Agent) -> Option<MemberId> {
+    pub(crate) fn member(&self, agent: &Agent) -> Option<MemberId> {
         self.find(agent).map(|(_, member)| member)
     }
 
@@ -88,11 +91,17 @@ impl Directory {
     }
 
     /// The first of the side's agents that is listed decides.
-    pub fn party(&self, side: &Side) -> Option<Party> {
+    pub(crate) fn party(&self, side: &Side) -> Option<Party> {
         let (agent, member) = side.agents.iter().find_map(|agent| self.find(agent))?;
         let own =
             side.account.as_ref().and_then(|iban| self.by_iban.get(&(member, iban_key(iban))));
         Some(Party { member, account: *own.or(self.settlement_accounts.get(agent))? })
+    }
+
+    /// The agent and the account of the member's first row without an IBAN.
+    pub fn settlement_account(&self, member: MemberId) -> Option<(&str, AccountId)> {
+        let agent = self.settling_agents.get(&member)?;
+        Some((agent, self.settlement_accounts[agent]))
     }
 
     pub fn has_member(&self, member: MemberId) -> bool {
@@ -102,10 +111,10 @@ impl Directory {
 
 fn row([member, agent, iban, account]: [Cell; 4]) -> Result<(Party, String, String), Problem> {
     let name = |text: &str| match text.len() {
-        1..=35 => Ok(agent_key(text)),
+        1..=35 if text.bytes().all(|it| matches!(it, b' '..=b'~')) => Ok(agent_key(text)),
         _ => Err(Problem::invalid(
             "invalid_agent",
-            "an agent is a BIC or a MmbId, of 1 to 35 characters",
+            "an agent is a BIC or a MmbId, of 1 to 35 printable ASCII characters",
         )),
     };
     let party =
@@ -148,6 +157,11 @@ mod tests {
         assert_eq!(account(&["011104238", "ALFADEFF"], "DE021203"), Some(34));
         assert_eq!(account(&["ALFADEFF500"], "DE021203"), None);
         assert_eq!(account(&["ONLYFRPP", "ALFADEFF"], "FR77"), None);
+    }
+
+    #[test]
+    fn an_agent_with_a_control_character_is_refused() {
+        assert!(load("7,ALFA\u{1b}[0m,,12\n").is_err_and(|it| it.contains("printable ASCII")));
     }
 
     #[test]

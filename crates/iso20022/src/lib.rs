@@ -20,6 +20,7 @@ mod shares;
 mod write;
 
 pub use currency::Currency;
+pub use directory::Directory;
 pub use gateway::{GatewayOptions, HubTls, run_gateway};
 pub use relay::{RelayOptions, run_relay};
 

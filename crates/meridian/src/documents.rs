@@ -95,6 +95,7 @@ fn every_command_and_option_in_the_guides_exists() {
         "failures",
         "security",
         "iso20022",
+        "settlement",
     ];
     for name in guides {
         for line in commands(&document(name)) {

@@ -9,7 +9,8 @@ use crate::commands::Command;
 const GROUPS: &[(&str, &str)] = &[
     ("Try it out", "demo lab"),
     ("Payments", "connect transfer batch post void return lookup declines iso20022"),
-    ("Accounts and the day", "balance position statement feed accounts members cutoff approvals"),
+    ("Accounts", "balance position statement feed accounts members approvals"),
+    ("The end of the day", "cutoff settlement"),
     ("Set up a cluster", "init pack install doctor node witness"),
     ("Watch and inspect", "status console verify audit"),
     ("Maintenance", "drain evict machines certs limits migrate upgrade"),

@@ -34,6 +34,7 @@ mod node;
 mod pack;
 mod recover;
 mod restore;
+mod settlement;
 mod standby;
 mod statement;
 mod status;
@@ -70,6 +71,7 @@ pub enum Command {
     Position(member_day::PositionArgs),
     Declines(member_day::DeclinesArgs),
     Cutoff(cutoff::Args),
+    Settlement(settlement::Args),
     Members(members::Args),
     Approvals(approvals::Args),
     Audit(audit::Args),
@@ -125,6 +127,7 @@ impl Command {
             Self::Feed(args) => feed::run(args),
             Self::Statement(args) => statement::run(args),
             Self::Cutoff(args) => cutoff::run(args),
+            Self::Settlement(args) => settlement::run(args),
             Self::Members(args) => members::run(args),
             Self::Approvals(args) => approvals::run(args),
             Self::Audit(args) => audit::run(args),

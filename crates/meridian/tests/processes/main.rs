@@ -46,6 +46,7 @@ mod restrictions;
 mod revocation;
 mod scale;
 mod sentinel;
+mod settlement;
 mod slow_links;
 mod standby;
 mod standby_by_shell;

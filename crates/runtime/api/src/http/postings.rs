@@ -266,7 +266,7 @@ pub fn postings_csv(postings: &[Line], columns: Option<Columns>) -> String {
 /// Quotes a member's text. A spreadsheet would run a cell that begins like a formula even so, and such
 /// a cell gets an apostrophe in front. So does one that begins with an apostrophe, so that a program
 /// gets the exact text by removing one.
-fn csv_text(text: Option<String>) -> String {
+pub fn csv_text(text: Option<String>) -> String {
     let Some(text) = text else { return String::new() };
     let needs_guard = text.starts_with('\'') || text.trim_start().starts_with(['=', '+', '-', '@']);
     format!("\"{}{}\"", if needs_guard { "'" } else { "" }, text.replace('"', "\"\""))

@@ -1,0 +1,90 @@
+//! The IDs of the attempts to book a member's net, and what the audit log says of them.
+//!
+//! Invariant: an ID's derivation never changes. A later release would book every old cut-off again.
+
+use std::collections::BTreeMap;
+
+use client::{AdminError, Client};
+use model::{AdminOpId, AuditAction, Change, CutoffNumber, MemberId, Refusal, TransferId};
+use sha2::{Digest, Sha256};
+
+use crate::{Error, State};
+
+/// The attempts for one member and one cut-off. An ID is 96 bits of a hash and then the attempt's number, so
+/// one pass over the audit log finds them all, even if a loss has left a gap between them.
+pub struct Attempts {
+    first_id: u128,
+    refused: BTreeMap<u32, Refusal>,
+    done: Vec<(AdminOpId, Change)>,
+}
+
+impl Attempts {
+    /// No member is shown the ID under which a cut-off was taken, so none can use these IDs up.
+    pub fn new(cutoff_id: AdminOpId, member: MemberId) -> Self {
+        let text = format!("meridian settlement:{:032x}:{member}", cutoff_id.0);
+        let hash =
+            u128::from_be_bytes(*Sha256::digest(text).first_chunk().expect("it has 32 bytes"));
+        Self { first_id: first_id_of(TransferId(hash)), refused: BTreeMap::new(), done: Vec::new() }
+    }
+
+    pub fn note(&mut self, id: AdminOpId, change: Change, refusal: Option<Refusal>) {
+        match refusal {
+            Some(refusal) => _ = self.refused.insert(id.0 as u32, refusal),
+            None => self.done.push((id, change)),
+        }
+    }
+
+    pub fn done(&self) -> &[(AdminOpId, Change)] {
+        &self.done
+    }
+
+    /// The first ID that has not been refused. It may be in flight from another host.
+    pub fn next(&self) -> (AdminOpId, State) {
+        let number = (0..).find(|it| !self.refused.contains_key(it)).expect("some number is free");
+        let state =
+            self.refused.last_key_value().map_or(State::Unbooked, |it| State::Refused(*it.1));
+        (TransferId(self.first_id | u128::from(number)), state)
+    }
+}
+
+fn first_id_of(id: AdminOpId) -> u128 {
+    id.0 & !u128::from(u32::MAX)
+}
+
+/// Reads the audit log to its end. The result has each of the members.
+pub async fn read(
+    client: &Client,
+    cutoff: CutoffNumber,
+    members: impl Iterator<Item = MemberId> + Clone,
+) -> Result<BTreeMap<MemberId, Attempts>, Error> {
+    let mut by_first_id = None::<BTreeMap<u128, (MemberId, Attempts)>>;
+    let take = |entry: model::AuditEntry| match entry.action {
+        AuditAction::CutOff { id, cutoff: taken } if taken == cutoff => {
+            let all = members.clone().map(|member| (member, Attempts::new(id, member)));
+            by_first_id = Some(all.map(|it| (it.1.first_id, it)).collect());
+        }
+        AuditAction::Changed { id, change, refusal } => {
+            if let Some((_, of)) = by_first_id.as_mut().and_then(|it| it.get_mut(&first_id_of(id)))
+            {
+                of.note(id, change, refusal);
+            }
+        }
+        _ => {}
+    };
+    for_each_entry(client, take).await?;
+    Ok(by_first_id.ok_or(Error::UnknownCutoff(cutoff))?.into_values().collect())
+}
+
+async fn for_each_entry(
+    client: &Client,
+    mut take: impl FnMut(model::AuditEntry),
+) -> Result<(), AdminError> {
+    let mut after = 0;
+    while let page = client.audit_log(after).await?
+        && let Some(last) = page.last()
+    {
+        after = last.number;
+        page.into_iter().for_each(&mut take);
+    }
+    Ok(())
+}
