@@ -1,6 +1,7 @@
 //! The stage of a node that holds the clients' calls. It reads no ledger, so it runs beside the API, and the
 //! thread that executes the epochs spends next to nothing on a call.
 
+use std::collections::VecDeque;
 use std::mem;
 
 use ledger::{ArchiveOffset, CallRef, PartitionId, StepKey};
@@ -24,6 +25,9 @@ pub struct GatewayStage {
     outbox: Outbox,
     /// While replication has yet to take an input, those that came after it, with their times.
     deferred: Option<Vec<(Time, Input)>>,
+    /// The calls that replication has been asked to answer, oldest first. Each has its time of arrival, and
+    /// the reason that it gets if it becomes overdue.
+    asked: VecDeque<(Time, CallId, RetryReason)>,
     /// Whether this gateway has itself found a proof of a loss, which the view may not show yet.
     has_proved_a_loss: bool,
     viewed_at: Time,
@@ -49,6 +53,7 @@ impl GatewayStage {
             gateway: Gateway::new(&config, incarnation),
             outbox: Outbox::new(config.me, config.placement, view, now),
             deferred: None,
+            asked: VecDeque::new(),
             has_proved_a_loss: false,
             viewed_at: now,
             ticked_at: now,
@@ -148,6 +153,7 @@ impl GatewayStage {
             self.gateway.keep_deadlines(&self.config, &mut self.outbox);
             self.refuse_overdue_deferred_calls();
         }
+        self.refuse_overdue_questions();
         self.follow_evidence();
         self.gateway.start_waiting_calls(&self.config, &mut self.outbox);
         self.look_offers_up(rule_out);
@@ -169,7 +175,12 @@ impl GatewayStage {
                 deferred.for_each(|(arrived, input)| self.step(arrived, input));
                 self.outbox.now = now;
             }
-            GatewayNews::Reply(call, reply) => outbox.effects.push(Effect::Reply(call, reply)),
+            GatewayNews::Reply(call, reply) => {
+                if let Some(index) = self.asked.iter().position(|&(_, it, _)| it == call) {
+                    self.asked.remove(index);
+                    outbox.effects.push(Effect::Reply(call, reply));
+                }
+            }
         }
     }
 
@@ -236,10 +247,8 @@ impl GatewayStage {
             Call::Status | Call::ChangeMachines(_) if !caller.may(call.operation()) => {
                 Reply::Forbidden
             }
-            Call::Status => return self.orders.push(GatewayOrder::Ask(id, Question::Status)),
-            Call::ChangeMachines(change) => {
-                return self.orders.push(GatewayOrder::Ask(id, Question::ChangeMachines(change)));
-            }
+            Call::Status => return self.ask(id, Question::Status),
+            Call::ChangeMachines(change) => return self.ask(id, Question::ChangeMachines(change)),
             _ if view.is_retired => Reply::Retry(RetryReason::Draining),
             _ if view.is_witness => Reply::Retry(RetryReason::Witness),
             // A drained node still serves backups, which would otherwise stay out of the audit log.
@@ -261,6 +270,24 @@ impl GatewayStage {
             }
         };
         self.outbox.effects.push(Effect::reply(id, reply));
+    }
+
+    fn ask(&mut self, id: CallId, question: Question) {
+        let reason = match question {
+            // The liveness probe would take an unknown outcome for a node that needs a restart.
+            Question::Status => RetryReason::Overloaded,
+            Question::ChangeMachines(_) => RetryReason::OutcomeUnknown,
+        };
+        self.asked.push_back((self.outbox.now, id, reason));
+        self.orders.push(GatewayOrder::Ask(id, question));
+    }
+
+    /// The way to replication and back may outlast a call, if the node pauses. The late answer is then dropped.
+    fn refuse_overdue_questions(&mut self) {
+        let (now, deadline) = (self.outbox.now, self.config.tuning.call_deadline);
+        while let Some((_, id, reason)) = self.asked.pop_front_if(|it| now >= it.0 + deadline) {
+            self.outbox.effects.push(Effect::reply(id, Reply::Retry(reason)));
+        }
     }
 
     /// This is never deferred, because the next poll could start the calls.

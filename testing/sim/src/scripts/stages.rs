@@ -18,6 +18,7 @@ scripts![
     caller_is_revoked_while_its_gateway_has_an_old_view,
     gateway_of_a_leader_hangs,
     revocation_comes_with_a_drain,
+    call_for_replication_keeps_its_deadline_across_a_pause,
     leaders_change_while_batches_are_on_their_way,
 ];
 
@@ -87,6 +88,22 @@ fn revocation_comes_with_a_drain(world: &mut World) {
         let reply = world.clients.reply(call);
         check!(matches!(reply, Some(Reply::Retry(_))), "a revoked caller got {reply:?}");
     }
+}
+
+/// The gateway gets a fresh view before the answer. An invariant checks that it then ends the call, and only once.
+fn call_for_replication_keeps_its_deadline_across_a_pause(world: &mut World) {
+    world.quiesce();
+    let pause = 2 * world.setup.tuning.call_deadline;
+    for node in [W, A3] {
+        world.hang(node, Stage::Execution, ms(5));
+        let call = world.call(node.id(), Caller::Operator, Call::Status);
+        world.wait(1..=2);
+        world.require("the call has no reply", world.clients.reply(call).is_none());
+        world.pause(node, pause);
+        world.run(pause);
+        world.expect("the call has a reply", |world| world.clients.reply(call).is_some());
+    }
+    world.expect_service();
 }
 
 /// Execution goes on making entries for a term that has ended. None may join a later term's log.
