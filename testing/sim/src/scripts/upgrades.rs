@@ -18,6 +18,8 @@ scripts![
     idle_ledger_switches_by_itself: FirstRules,
     switch_is_all_or_nothing_when_every_node_is_killed_amid_it: FirstRules,
     calls_that_arrive_before_the_switch_are_decided_after_it: FirstRules,
+    switch_counts_towards_the_bound_on_unstable_epochs: FirstRules,
+    switch_of_an_idle_ledger_waits_until_the_last_commands_are_stable: FirstRules,
     funding_that_the_earlier_release_left_in_the_log_gets_no_conflict: FirstRules,
     recovery_keeps_a_switch_that_both_sites_have: FirstRules & FullWitness,
     recovery_that_loses_the_switch_makes_it_again: FirstRules & FullWitness,
@@ -68,6 +70,37 @@ fn calls_that_arrive_before_the_switch_are_decided_after_it(world: &mut World) {
         );
         check!(is_audited, "transfer {id:?} was decided by the first rules");
     }
+}
+
+/// With this bound, an invariant fails if any command is logged before the last ones are stable.
+fn upgrade_with_one_unstable_epoch(world: &mut World) {
+    world.setup.tuning.bounds.unstable_epochs = 1;
+    world.upgrade();
+}
+
+fn switch_counts_towards_the_bound_on_unstable_epochs(world: &mut World) {
+    world.quiesce();
+    upgrade_with_one_unstable_epoch(world);
+    world.reach("partition 0 has a leader", |world| world.leader(P0).is_some());
+    for _ in 0..40 {
+        let transfer = world.clients.workload.probe_transfer(P0);
+        world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
+        world.wait(1..=2);
+    }
+    world.expect_service();
+    expect_one_switch(world);
+}
+
+/// No call asks for stability here, so the switch must.
+fn switch_of_an_idle_ledger_waits_until_the_last_commands_are_stable(world: &mut World) {
+    world.quiesce();
+    let transfer = world.clients.workload.probe_transfer(P0);
+    world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
+    world.reach("the transfer is decided", |world| world.decision(transfer.id).is_some());
+    let is_unstable = world.invariants.reference(P0).last_commands > world.invariants.stable();
+    world.require("its epoch is not stable", is_unstable);
+    upgrade_with_one_unstable_epoch(world);
+    expect_one_switch(world);
 }
 
 /// Those rules let a funding have a transfer's ID, and it reserved none. An operator who was told of a

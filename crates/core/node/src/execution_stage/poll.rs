@@ -159,7 +159,7 @@ impl ExecutionStage {
         for replica in self.replicas.values_mut() {
             replica.reconcile_role(&self.replicator);
             replica.note_turnaround(self.outbox.now);
-            self.exchange.goals.raise(replica.goals());
+            self.exchange.goals.raise(replica.goals(&self.config.tuning));
         }
         let now = self.outbox.now;
         self.lacks_time = false;
@@ -219,7 +219,9 @@ impl ExecutionStage {
             replica.tick(replicator, &self.clocks, load, service, &config.tuning, outbox)
         });
         if config.me != replicator.topology().witness() && !replicator.holds_lost_commits() {
-            replicas.values().for_each(|replica| self.exchange.goals.raise(replica.goals()));
+            replicas
+                .values()
+                .for_each(|replica| self.exchange.goals.raise(replica.goals(&config.tuning)));
             let changed =
                 self.exchange.tick(replicas, replicator, &mut self.clocks, &config.tuning, outbox);
             if !changed.is_empty() {

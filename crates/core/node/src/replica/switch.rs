@@ -19,6 +19,11 @@ pub(super) fn is_made(ledger: &Partition, tuning: &Tuning) -> bool {
     ledger.rules() >= tuning.served_rules().0
 }
 
+/// Whether this partition's log has yet to bring the switch.
+pub(super) fn is_owed(ledger: &Partition, tuning: &Tuning) -> bool {
+    ledger.id() == PartitionId::ADMIN && !is_made(ledger, tuning)
+}
+
 /// Whether the switch is missing from a log that ends with this epoch. Only a replica that has executed
 /// the whole log can tell.
 fn is_missing(ledger: &Partition, logged: Epoch, tuning: &Tuning) -> bool {
