@@ -715,7 +715,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-1360](bugs/liveness-1360-lazy-learners-delayed-a-quorum-with-the-witness.md) | A lazy learner delayed a quorum with the witness | Fixed |
 | [liveness-1361](bugs/liveness-1361-sidelining-put-off-an-eviction.md) | Sidelining put off the eviction of a site whose every disk was slow | Fixed |
 | [liveness-1362](bugs/liveness-1362-an-iso-20022-inbox-falls-behind.md) | An ISO 20022 inbox can fall behind under repeated faults | Open |
-| [liveness-1363](bugs/liveness-1363-a-lone-site-logs-more-than-it-needs.md) | A lone site with little load logs more than it needs | Open |
+| [liveness-1363](bugs/liveness-1363-a-lone-site-logs-more-than-it-needs.md) | A lone site with little load logs more than it needs | Fixed |
 | [storage-1364](bugs/storage-1364-a-checkpoint-without-its-receipt.md) | A replica that was moving away took a checkpoint without its receipt | The check was wrong |
 | [liveness-1365](bugs/liveness-1365-commands-past-the-bound-on-unstable-epochs.md) | Commands were logged past the bound on unstable epochs | Fixed |
 | [ledger-1366](bugs/ledger-1366-a-settlement-time-before-its-transfer.md) | A settlement time was 45 ms before its transfer was sent | Fixed |

@@ -35,6 +35,7 @@ scripts![
     holder_dies_while_the_other_site_is_evicted,
     holder_dies_in_the_hold_down,
     returning_site_catches_up_within_its_rate_limit: Unwitnessed,
+    lone_site_logs_its_receipts_with_the_next_transfer: ProductionRoles,
     holders_leader_dies_as_the_link_returns,
     power_fails_in_the_only_site,
     power_fails_in_the_only_site_and_at_the_witness,
@@ -403,6 +404,20 @@ fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
         world.describe();
         fail!(Stuck, "b1 has not caught up on {bytes} bytes in {limit:?} under load");
     }
+}
+
+/// Each transfer follows as the last is decided, so its entry can carry the receipt that is then due. With an
+/// epoch for each receipt, there would be nearly two entries for each transfer.
+fn lone_site_logs_its_receipts_with_the_next_transfer(world: &mut World) {
+    cut_off_site_b(world);
+    world.quiesce_among_the_running();
+    let before = world.invariants.reference(P0).last_index();
+    for _ in 0..100 {
+        let (_, transfer) = world.pay_as_the_owner(A1);
+        world.expect("the transfer is decided", |world| world.decision(transfer.id).is_some());
+    }
+    let entries = world.invariants.reference(P0).last_index() - before;
+    check!(entries <= 150, "100 transfers in a row took {entries} entries");
 }
 
 fn holders_leader_dies_as_the_link_returns(world: &mut World) {
