@@ -16,4 +16,5 @@ A quorum must be one both with and without a pending entry, so it could not be e
 
 **Test.** `new_holder_is_sent_the_end_of_its_inheritance`, which is stuck in 6 of 6 seeds without the fix. Its first draft repaired the link in the instant of the handover, which the simulator recorded in the wrong order, and so reported a cut that never ended.
 
-**Also seen.** `lossy_link_gets_a_site_evicted` misses its 200 ms by 19 ms with seed 16, which CI does not run. The cause is not known.
+**Also seen.** `lossy_link_gets_a_site_evicted` missed its 200 ms by 19 ms with seed 16, which CI does not run. It now misses by 1.5 ms, with rotating leaders only.
+In that run the witness evicts the site 166 ms after the loss begins, when peers have already timed out, and one partition then needs an election. No fix was tried.
