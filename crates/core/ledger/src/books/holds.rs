@@ -128,8 +128,13 @@ impl Holds {
 
     /// Whether that holds even after so many more holds, whoever's they are.
     pub fn has_slot_after(&self, more: usize, member: MemberId) -> bool {
-        self.members.0.get(&member).map_or(0, |it| it.count) + self.open.len() + 2 * more
-            < self.slots
+        2 * more < self.free_slots_for(member)
+    }
+
+    /// A new hold takes two of these if it is the member's own, and otherwise one.
+    pub fn free_slots_for(&self, member: MemberId) -> usize {
+        let own = self.members.0.get(&member).map_or(0, |it| it.count);
+        self.slots.saturating_sub(own + self.open.len())
     }
 
     /// How many holds the members' sums count, and their total.

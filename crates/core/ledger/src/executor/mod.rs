@@ -35,6 +35,7 @@ use crate::messages::Body;
 use crate::messages::consumed::Consumed;
 use crate::messages::receipt::EpochChecksums;
 use crate::messages::shared::SharedBody;
+use crate::passes::pool::Resolution;
 use crate::passes::routes::{self, Routes};
 use crate::passes::transfers::CreditRows;
 use crate::{
@@ -361,13 +362,23 @@ impl Executor {
         let Some(received) = self.inbox.take() else { return Ok(Advance::Blocked) };
         let RunningEpoch { sealed, credit_rows, .. } =
             self.running.pop_front().expect("an epoch runs");
-        sealed.check()?;
-        let SealedEntry { entry, weight, .. } = sealed;
-        let (epoch, partition, votes) = (entry.epoch, &mut self.partition, received.votes());
-        let (weight, rules) = (weight + credit_rows.transfers.len(), partition.rules());
+        let (epoch, partition, votes) = (sealed.entry.epoch, &mut self.partition, received.votes());
+        let (weight, rules) = (sealed.weight + credit_rows.transfers.len(), partition.rules());
 
-        partition.books.finish(&received.requests(), &credit_rows, &received.verdicts())?;
-        partition.books.explain_finished(&received.requests(), &received.verdicts());
+        let (books, requests) = (&mut partition.books, received.requests());
+        let verdicts = received.verdicts();
+        if let Some(resolution) = Resolution::of(books.id(), &verdicts)? {
+            let (first_event, resolved) = (events.len(), resolution.verdicts());
+            books.finish_bids(&sealed.entry, &resolution, events)?;
+            books.finish(&requests, &credit_rows, &resolved)?;
+            books.explain_finished(&requests, &resolved);
+            books.check_bids(&sealed.entry, (&resolution, &verdicts), &events[first_event..])?;
+        } else {
+            books.finish(&requests, &credit_rows, &verdicts)?;
+            books.explain_finished(&requests, &verdicts);
+        }
+        sealed.check()?;
+        let entry = sealed.entry;
         partition.admin.run_admin_work(&mut partition.books, entry, &votes, events);
         Phase::ALL
             .into_iter()

@@ -126,14 +126,37 @@ fn without_transfers(body: &Body) -> Body {
                 ..Requests::default()
             })
         }
-        Body::Votes(Votes { ids: _, credits: _, directives, stable, reports, steps, quotes }) => {
+        Body::Votes(Votes {
+            ids: _,
+            credits: _,
+            directives,
+            stable,
+            reports,
+            steps,
+            quotes,
+            caps,
+        }) => {
             let (directives, stable, reports) = (directives.clone(), *stable, reports.clone());
-            let (steps, quotes) = (steps.clone(), quotes.clone());
-            Body::Votes(Votes { directives, stable, reports, steps, quotes, ..Votes::default() })
+            let (steps, quotes, caps) = (steps.clone(), quotes.clone(), caps.clone());
+            Body::Votes(Votes {
+                directives,
+                stable,
+                reports,
+                steps,
+                quotes,
+                caps,
+                ..Votes::default()
+            })
         }
-        Body::Verdicts(Verdicts { ids: _, credits: _, steps, debits, booking }) => {
+        Body::Verdicts(Verdicts { ids: _, credits: _, steps, debits, booking, pool }) => {
             let (steps, debits, booking) = (steps.clone(), debits.clone(), booking.clone());
-            Body::Verdicts(Verdicts { steps, debits, booking, ..Verdicts::default() })
+            Body::Verdicts(Verdicts {
+                steps,
+                debits,
+                booking,
+                pool: pool.clone(),
+                ..Verdicts::default()
+            })
         }
     }
 }

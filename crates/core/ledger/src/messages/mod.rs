@@ -4,17 +4,18 @@
 //! and verdicts name no transfer. They are lists in the order of the requests that they answer.
 //!
 //! The steps of payments travel in a second part of each message, and the debits of ordered batches in a
-//! third. Verdicts may have a fourth, the [`Booking`]. Each is left out if it is empty.
+//! third. Verdicts may have a fourth, the [`Booking`], and caps add a last one. Each is left out if it is empty.
 //!
 //! | Module | Subject |
 //! |---|---|
-//! | `steps`, `admin` | What the messages carry for payments, and for admin operations |
+//! | `steps`, `caps`, `admin` | What the messages carry for payments, for caps, and for admin operations |
 //! | `shared` | How replicas on one node share a message |
 //! | `checksums` | What shows that a message has changed |
 //! | `receipt` | How a replica replays its log alone, and how a wrong result is caught |
 //! | `consumed`, `codec`, `compression` | How a receipt packs its messages |
 
 pub(crate) mod admin;
+pub(crate) mod caps;
 mod checksums;
 pub(crate) mod codec;
 mod compression;
@@ -31,6 +32,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::epoch::Phase;
 use crate::messages::admin::{Directive, Report};
+use crate::messages::caps::{CapVotes, Pool};
 use crate::messages::receipt::ReceiptChecksums;
 use crate::messages::shared::SharedBody;
 use crate::messages::steps::{StepRequests, StepVerdicts, StepVotes};
@@ -74,6 +76,8 @@ enum Encoded<
     Outcomes,
     Booking,
     Terms,
+    CapVotes,
+    Pool,
 > {
     Requests(Requests),
     Votes(Votes),
@@ -86,6 +90,8 @@ enum Encoded<
     OrderedVerdicts(Verdicts, Option<StepVerdicts>, Outcomes),
     BookedVerdicts(Verdicts, Option<StepVerdicts>, Outcomes, Booking),
     RequestsWithTerms(Requests, Option<StepRequests>, Debits, Terms),
+    VotesWithCaps(Votes, Option<StepVotes>, Quotes, CapVotes),
+    PooledVerdicts(Verdicts, Option<StepVerdicts>, Outcomes, Option<Booking>, Pool),
 }
 
 impl Serialize for Body {
@@ -96,6 +102,12 @@ impl Serialize for Body {
             }
             Self::Requests(it) if !it.debits.is_empty() => {
                 Encoded::OrderedRequests(it, it.steps.as_ref(), &it.debits)
+            }
+            Self::Votes(it @ Votes { caps: Some(caps), .. }) => {
+                Encoded::VotesWithCaps(it, it.steps.as_ref(), &it.quotes, caps)
+            }
+            Self::Verdicts(it @ Verdicts { steps, debits, booking, pool: Some(pool), .. }) => {
+                Encoded::PooledVerdicts(it, steps.as_ref(), debits, booking.as_ref(), pool)
             }
             Self::Votes(it) if !it.quotes.is_empty() => {
                 Encoded::OrderedVotes(it, it.steps.as_ref(), &it.quotes)
@@ -147,6 +159,12 @@ impl<'de> Deserialize<'de> for Body {
             Encoded::BookedVerdicts(it, steps, debits, booking) => {
                 Self::Verdicts(Verdicts { steps, debits, booking: Some(booking), ..it })
             }
+            Encoded::VotesWithCaps(it, steps, quotes, caps) => {
+                Self::Votes(Votes { steps, quotes, caps: Some(caps), ..it })
+            }
+            Encoded::PooledVerdicts(it, steps, debits, booking, pool) => {
+                Self::Verdicts(Verdicts { steps, debits, booking, pool: Some(pool), ..it })
+            }
         })
     }
 }
@@ -185,6 +203,8 @@ pub(crate) struct Votes {
     pub steps: Option<Box<StepVotes>>,
     #[serde(skip)]
     pub quotes: Vec<Quote>,
+    #[serde(skip)]
+    pub caps: Option<Box<CapVotes>>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -201,6 +221,14 @@ pub(crate) enum CreditVote {
     Paused,
 }
 
+/// What the votes on all the credits of a request come to.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) enum Credits {
+    Accept,
+    Decline(DeclineReason),
+    Postpone,
+}
+
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct Verdicts {
     /// The outcome to store under each ID, or `None` if the request stays undecided.
@@ -213,6 +241,8 @@ pub(crate) struct Verdicts {
     pub debits: Vec<Option<Outcome>>,
     #[serde(skip)]
     pub booking: Option<Box<Booking>>,
+    #[serde(skip)]
+    pub pool: Option<Box<Pool>>,
 }
 
 impl Verdicts {
@@ -254,6 +284,7 @@ impl Body {
                 reports: Vec::new(),
                 steps: None,
                 quotes: Vec::new(),
+                caps: None,
             }),
             Phase::Verdicts => Self::Verdicts(Verdicts {
                 ids: Vec::new(),
@@ -261,6 +292,7 @@ impl Body {
                 steps: None,
                 debits: Vec::new(),
                 booking: None,
+                pool: None,
             }),
         }
     }
@@ -299,10 +331,16 @@ impl Body {
                 reports,
                 steps: None,
                 quotes,
+                caps: None,
             }) => ids.len() + credits.len() + directives.len() + reports.len() + quotes.len() == 0,
-            Self::Verdicts(Verdicts { ids, credits, steps: None, debits, booking: None }) => {
-                ids.is_empty() && credits.is_empty() && debits.is_empty()
-            }
+            Self::Verdicts(Verdicts {
+                ids,
+                credits,
+                steps: None,
+                debits,
+                booking: None,
+                pool: None,
+            }) => ids.is_empty() && credits.is_empty() && debits.is_empty(),
             _ => false,
         }
     }

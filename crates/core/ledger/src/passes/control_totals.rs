@@ -138,7 +138,7 @@ impl Books {
     }
 }
 
-fn check_value_of_answer(event: &Event) -> u64 {
+pub(super) fn check_value_of_answer(event: &Event) -> u64 {
     match *event {
         Event::Decided(call, decision) => {
             DecisionNotice { decision, origin: Some(call) }.check_value()

@@ -17,16 +17,8 @@ use crate::books::State;
 use crate::books::account_table::{Row, RowMut};
 use crate::books::booking::{PostingSource, book};
 use crate::books::new_records::NewRecords;
-use crate::messages::{CreditVote, Quote};
+use crate::messages::{CreditVote, Credits, Quote};
 use crate::{Intent, Told};
-
-/// What the votes on all the credits of a request come to.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Credits {
-    Accept,
-    Decline(DeclineReason),
-    Postpone,
-}
 
 impl From<CreditVote> for Credits {
     #[inline]
@@ -56,8 +48,6 @@ impl Quote {
 
 /// Decides a request whose key is new. It has no outcome yet if that depends on other logs, or would contradict
 /// what its sender was told.
-///
-/// The payer's reasons for a decline come before those of the accounts that it would credit.
 #[inline]
 pub(super) fn decide_debit(
     amount: Amount,
@@ -66,6 +56,14 @@ pub(super) fn decide_debit(
     answers: &BindingAnswers,
     request: impl Fn() -> Intent,
 ) -> Option<Outcome> {
+    let outcome = judge_debit(amount, payer, credits)?;
+    answers.allow(request, Told::of(outcome)).then_some(outcome)
+}
+
+/// The same, whatever its sender was told. The payer's reasons for a decline come before those of the accounts that it
+/// would credit. A net debit cap comes after both, in `pool`.
+#[inline]
+pub(super) fn judge_debit(amount: Amount, payer: Quote, credits: Credits) -> Option<Outcome> {
     let outcome = match (payer, credits) {
         (Quote::Decline(reason), _) => Outcome::Declined(reason),
         (Quote::Paused, _) => return None,
@@ -77,7 +75,7 @@ pub(super) fn decide_debit(
         (_, Credits::Decline(reason)) => Outcome::Declined(reason),
         (_, Credits::Accept) => Outcome::Settled,
     };
-    answers.allow(request, Told::of(outcome)).then_some(outcome)
+    Some(outcome)
 }
 
 /// Posts the debit of a transfer that has settled. It tests the funds again, so that no corrupt quote or

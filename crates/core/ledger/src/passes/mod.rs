@@ -22,6 +22,7 @@
 //! | `routes` | Which partitions each request goes to |
 //! | `steps` | What they add for holds, references, deadlines, linked legs and returns |
 //! | `ordered` | What they add for an ordered batch that debits several accounts |
+//! | `caps`, `pool` | What they add for a member with a net debit cap |
 //! | `opening`, `position` | A member opens an account, or asks for its live position |
 //! | `mandate` | Which commands are an operator's, and whether they may take effect |
 //! | `control_totals` | How a bit that flips during a pass is noticed |
@@ -29,11 +30,13 @@
 //!
 //! The passes see only a partition's [`Books`](crate::Books). See docs/design/transfers.md.
 
+mod caps;
 mod control_totals;
 mod debit;
 pub(crate) mod mandate;
 pub(crate) mod opening;
 pub(crate) mod ordered;
+pub(crate) mod pool;
 pub(crate) mod position;
 mod prefetch;
 pub(crate) mod routes;

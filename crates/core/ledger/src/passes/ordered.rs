@@ -23,21 +23,61 @@
 use std::collections::BTreeSet;
 
 use model::{
-    AccountId, Amount, DeclineReason, Outcome, PartitionId, PaymentStep, Rules, StepAction,
+    AccountId, Amount, DeclineReason, Leg, Outcome, PartitionId, PaymentStep, Rules, StepAction,
+    Transfer,
 };
 
 use crate::books::account_table::RowNumber;
-use crate::messages::{Debit, Quote, Requests, Verdicts, Votes};
-use crate::passes::debit::{Credits, decide_debit, post_debit};
+use crate::messages::{Credits, Debit, Quote, Requests, Verdicts, Votes};
+use crate::passes::debit::{decide_debit, post_debit};
 use crate::passes::steps::outcome_of_first;
 use crate::{Books, Command, Divergence, Entry, Intent, Map};
 
 /// A lower figure that covers nothing, whatever a batch adds to it.
 const NO_FUNDS: i128 = i128::MIN / 2;
 
-/// By how much an entry's ordered transfers have changed each account's funds so far.
+/// By how much some debits and credits have changed each account's funds since it was quoted.
+#[derive(Default)]
+pub(super) struct Changes(Map<AccountId, i128>);
+
+impl Changes {
+    /// Brings what is known of a debit from this account up to date.
+    pub fn adjust(
+        &self,
+        debit: AccountId,
+        legs: &[Leg],
+        (mut payer, mut credits): (Quote, Credits),
+        is_v5: bool,
+    ) -> (Quote, Credits) {
+        if let (Quote::Funds { least, most }, Some(&gained)) = (&mut payer, self.0.get(&debit)) {
+            // Only a corrupt quote could overflow.
+            (*least, *most) = (least.saturating_add(gained), most.saturating_add(gained));
+        }
+        // The vote did not know of the room that earlier debits have made. Those of other logs are
+        // booked before an earlier credit of this batch.
+        let mut payees_changes = legs.iter().filter_map(|it| self.0.get(&it.credit));
+        if credits == Credits::Decline(DeclineReason::Overflow)
+            && payees_changes.any(|&change| is_v5 || change < 0)
+        {
+            credits = Credits::Postpone;
+        }
+        (payer, credits)
+    }
+
+    pub fn note(
+        &mut self,
+        debit: AccountId,
+        amount: Amount,
+        credits: impl Iterator<Item = (AccountId, Amount)>,
+    ) {
+        *self.0.entry(debit).or_default() -= amount.wide();
+        credits.for_each(|(credit, amount)| *self.0.entry(credit).or_default() += amount.wide());
+    }
+}
+
+/// What an entry's ordered transfers have done so far.
 pub(crate) struct Tally<'a> {
-    changes: Map<AccountId, i128>,
+    changes: Changes,
     entry: &'a Entry,
     /// What the entry's other commands would credit to each account, once that has been needed.
     other_credits: Option<Map<AccountId, i128>>,
@@ -45,7 +85,7 @@ pub(crate) struct Tally<'a> {
 
 impl<'a> Tally<'a> {
     pub fn of(entry: &'a Entry) -> Self {
-        Self { changes: Map::default(), entry, other_credits: None }
+        Self { changes: Changes::default(), entry, other_credits: None }
     }
 
     fn other_credits(&mut self, account: AccountId) -> i128 {
@@ -168,43 +208,53 @@ impl Books {
     pub(super) fn decide_ordered(
         &self,
         step: &PaymentStep,
-        (mut payer, mut credits): (Quote, Credits),
+        ballot: (Quote, Credits),
         tally: &mut Tally,
     ) -> Option<Outcome> {
         if self.rules() < Rules::V3 {
             return None;
         }
-        let (debit, legs, is_v5) =
-            (step.payment.debit, step.payment.legs, self.rules() >= Rules::V5);
-        let amount = legs.total();
-        if self.is_late(step) {
-            payer = Quote::Decline(DeclineReason::DeadlinePassed);
-        } else if let Quote::Funds { least, most } = &mut payer {
-            let gained = tally.changes.get(&debit).copied().unwrap_or_default();
-            // Only a corrupt quote could overflow.
-            (*least, *most) = (least.saturating_add(gained), most.saturating_add(gained));
-            if is_v5 && amount.wide() > *most {
-                *most += tally.other_credits(debit);
-            }
-        }
-        // The vote did not know of the room that earlier debits have made. Those of other logs are
-        // booked before an earlier credit of this batch.
-        let mut payees_changes =
-            legs.as_slice().iter().filter_map(|it| tally.changes.get(&it.credit));
-        if credits == Credits::Decline(DeclineReason::Overflow)
-            && payees_changes.any(|&change| is_v5 || change < 0)
+        let (debit, amount) = (step.payment.debit, step.payment.legs.total());
+        let (mut payer, credits) = self.after_earlier_rows(step, ballot, tally);
+        if let Quote::Funds { most, .. } = &mut payer
+            && self.rules() >= Rules::V5
+            && amount.wide() > *most
         {
-            credits = Credits::Postpone;
+            *most += tally.other_credits(debit);
         }
         let request = || Intent::Payment(*step);
         let outcome = decide_debit(amount, payer, credits, &self.answers, request)?;
         if outcome == Outcome::Settled {
-            *tally.changes.entry(debit).or_default() -= amount.wide();
-            for (credit, amount) in credited_by(step) {
-                *tally.changes.entry(credit).or_default() += amount.wide();
-            }
+            tally.changes.note(debit, amount, credited_by(step));
         }
         Some(outcome)
+    }
+
+    /// What is known of an ordered row that the third pass will decide. The bids before it may yet spend its funds.
+    pub(super) fn ballot_of_bid(
+        &self,
+        step: &PaymentStep,
+        ballot: (Quote, Credits),
+        tally: &mut Tally,
+    ) -> (Quote, Credits) {
+        let (mut payer, credits) = self.after_earlier_rows(step, ballot, tally);
+        if let Quote::Funds { most, .. } = &mut payer {
+            *most = most.saturating_add(tally.other_credits(step.payment.debit));
+        }
+        (payer, credits)
+    }
+
+    fn after_earlier_rows(
+        &self,
+        step: &PaymentStep,
+        (mut payer, credits): (Quote, Credits),
+        tally: &Tally,
+    ) -> (Quote, Credits) {
+        if self.is_late(step) {
+            payer = Quote::Decline(DeclineReason::DeadlinePassed);
+        }
+        let (debit, legs) = (step.payment.debit, step.payment.legs.as_slice());
+        tally.changes.adjust(debit, legs, (payer, credits), self.rules() >= Rules::V5)
     }
 
     /// The third pass carries out the debit at this place, after the legs that come before it.
@@ -218,12 +268,21 @@ impl Books {
             self.finish_leg(requests, verdicts, leg_rows, *legs_done)?;
             *legs_done += 1;
         }
-        let (transfer, outcome) = (requests.debits[place].transfer, verdicts.debits[place]);
-        if let Some(step) = requests.step_of_debit(place) {
-            return outcome.map_or(Ok(()), |outcome| self.finish_debit_of_step(step, outcome));
+        let Some(outcome) = verdicts.debits[place] else { return Ok(()) };
+        match requests.step_of_debit(place) {
+            Some(step) if step.key().number != 0 => Err(Divergence::Message),
+            Some(step) => self.finish_debit_of_step(step, outcome),
+            None => self.finish_plain_debit(requests.debits[place].transfer, outcome),
         }
-        self.list_if_declined(transfer, outcome);
-        if outcome == Some(Outcome::Settled) {
+    }
+
+    pub(super) fn finish_plain_debit(
+        &mut self,
+        transfer: Transfer,
+        outcome: Outcome,
+    ) -> Result<(), Divergence> {
+        self.list_if_declined(transfer, Some(outcome));
+        if outcome == Outcome::Settled {
             let held = self.held(transfer.debit);
             let mut row = self.accounts.get_mut(transfer.debit).ok_or(Divergence::Message)?;
             post_debit(transfer, (&mut row, held), &mut self.state, &mut self.records)
@@ -233,12 +292,12 @@ impl Books {
     }
 
     /// It tests the funds and the slot again, so that no corrupt quote or verdict takes an account past its limit.
-    fn finish_debit_of_step(
+    pub(super) fn finish_debit_of_step(
         &mut self,
         step: &PaymentStep,
         outcome: Outcome,
     ) -> Result<(), Divergence> {
-        if !step.is_well_formed() || step.key().number != 0 {
+        if !step.is_well_formed() || step.ends_a_hold() {
             return Err(Divergence::Message);
         }
         if let Outcome::Declined(reason) = outcome {

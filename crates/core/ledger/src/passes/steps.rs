@@ -35,8 +35,9 @@ use crate::books::account_table::RowNumber;
 use crate::books::booking::{PostingSource, book};
 use crate::books::expiries::HoldKey;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
-use crate::messages::{CreditVote, Quote, Requests, Verdicts, Votes};
-use crate::passes::debit::{Credits, decide_debit};
+use crate::messages::{CreditVote, Credits, Quote, Requests, Verdicts, Votes};
+use crate::passes::caps::Bidder;
+use crate::passes::debit::decide_debit;
 use crate::passes::ordered::{Tally, next_quote};
 use crate::passes::routes::StepRoute;
 use crate::passes::transfers::{Claim, Claimant};
@@ -58,7 +59,25 @@ pub(crate) struct Ballot<'a> {
     ending: Option<StepOutcome>,
 }
 
-impl Ballot<'_> {
+impl<'a> Ballot<'a> {
+    /// The step at this place in the entry, if it could become a bid.
+    pub(super) fn bidder(&self, command: usize, is_chained: bool) -> Option<Bidder<'a>> {
+        let &Self { request: StepRequest { step, .. }, route, payer: row, legs: credits, .. } =
+            self;
+        let (home, legs, debit) = (route.home, route.legs(), route.debit);
+        (self.is_new && !step.ends_a_hold()).then_some(Bidder {
+            command,
+            step: *step,
+            is_plain: false,
+            is_chained,
+            row,
+            credits,
+            home,
+            legs,
+            debit,
+        })
+    }
+
     /// Tells each leg's partition where the step stands among the plain transfers.
     pub fn note_places(&self, verdicts: &mut [Verdicts]) {
         for receiver in self.route.legs() {
@@ -337,11 +356,7 @@ impl Books {
         let Payment { id, debit, .. } = step.payment;
         let (number, request) = (self.accounts.confirm(row, debit), || Intent::Payment(*step));
         let row = number.map(|number| self.accounts.row(number));
-        let payer = match row {
-            _ if self.is_late(step) => Quote::Decline(DeclineReason::DeadlinePassed),
-            Some(row) => Quote::of(row, self.held(debit), &self.state),
-            None => Quote::Decline(DeclineReason::UnknownAccount),
-        };
+        let payer = self.quote_of_step(step, number);
         let outcome = decide_debit(step.payment.legs.total(), payer, legs, &self.answers, request);
         let (Some(Outcome::Settled), Some(number), Some(row)) = (outcome, number, row) else {
             return Ok(outcome.map(StepOutcome::from));
@@ -361,6 +376,16 @@ impl Books {
         let outcome = if expires.is_some() { StepOutcome::Held } else { StepOutcome::Settled };
         self.debit_payer(step, number, outcome)?;
         Ok(Some(outcome))
+    }
+
+    /// The exact funds for a step that debits this row.
+    #[inline]
+    pub(super) fn quote_of_step(&self, step: &PaymentStep, row: Option<RowNumber>) -> Quote {
+        match row.map(|number| self.accounts.row(number)) {
+            _ if self.is_late(step) => Quote::Decline(DeclineReason::DeadlinePassed),
+            Some(row) => Quote::of(row, self.held(row.id), &self.state),
+            None => Quote::Decline(DeclineReason::UnknownAccount),
+        }
     }
 
     /// Only the second pass asks this, so a late retry still gets the first outcome.

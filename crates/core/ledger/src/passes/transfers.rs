@@ -25,6 +25,7 @@ use crate::books::account_table::RowNumber;
 use crate::books::booking::{PostingSource, book};
 use crate::messages::steps::StepVotes;
 use crate::messages::{CreditVote, Quote, Requests, Verdicts, Votes};
+use crate::passes::caps::{Bidder, Bidding};
 use crate::passes::debit::{decide_debit, post_debit};
 use crate::passes::ordered::{Tally, next_quote};
 use crate::passes::routes::Routes;
@@ -83,6 +84,9 @@ impl Books {
         let claims_of_legs = self.vote_on_legs(requests, &credit_rows.legs, &mut votes)?;
         self.vote_on_credits(requests, &credit_rows.transfers, claims_of_legs, &mut votes);
         self.quote(entry, requests, &mut votes)?;
+        if !self.state.caps.is_empty() {
+            self.vote_on_caps(entry, requests, credit_rows, &mut votes);
+        }
         for ((sender, requests), votes) in self.placement().all().zip(requests).zip(&mut votes) {
             if let Some(asked) = &requests.steps {
                 let votes = votes.steps.get_or_insert_default();
@@ -218,21 +222,32 @@ impl Books {
         let (mut routes, mut tally, time) =
             (routes.transfers.iter(), Tally::of(entry), self.time());
         let (mut previous_is_decided, mut positions, mut opened) = (true, 0, BTreeMap::new());
-        for command in &entry.commands {
+        // This pass leaves a bid undecided, and gives it no answer.
+        let (mut bidding, mut previous_is_bid) = (Bidding::begin(votes), false);
+        for (place, command) in entry.commands.iter().enumerate() {
             let is_chained = command.is_chained();
             let is_in_turn = previous_is_decided || !is_chained;
+            let follows_bid = is_chained && previous_is_bid;
             let Some(&Request { transfer, origin, .. }) = command.request() else {
                 if let Some(ballot) = command.step().and_then(|_| steps.next()) {
                     if keeps_places {
                         ballot.note_places(&mut verdicts);
                     }
+                    previous_is_bid = false;
+                    if let Some(bidding) = bidding.as_mut().filter(|_| is_in_turn || follows_bid)
+                        && let Some(bidder) = ballot.bidder(place, follows_bid)
+                    {
+                        previous_is_bid =
+                            self.bid(bidding, bidder, (votes, &mut tally), &verdicts)?;
+                    }
                     previous_is_decided = self.decide_step(
                         ballot,
-                        is_in_turn,
+                        is_in_turn && !previous_is_bid,
                         (votes, &mut tally),
                         &mut verdicts,
                         events,
                     )?;
+                    events.truncate(events.len() - usize::from(previous_is_bid));
                 } else if let Command::Position(origin, _) = *command {
                     events.push(self.sum_position(origin, positions, votes)?);
                     positions += 1;
@@ -249,10 +264,32 @@ impl Books {
             let (&is_new, &credit_vote) = is_new.zip(credit_vote).ok_or(Divergence::Message)?;
             let quoted = next_quote(route.debit, votes, &verdicts)?;
 
-            let is_due = is_new && is_in_turn && !self.mandates.bars(origin);
+            let row = quoted.is_none().then(|| rows.next().expect("each debit has been looked up"));
+            let row = row.flatten();
+
+            let is_admitted = is_new && !self.mandates.bars(origin);
             let paused = self.paused_side(&transfer, quoted.map(|(_, quote)| quote), credit_vote);
+            previous_is_bid = false;
+            if let Some(bidding) = bidding.as_mut().filter(|_| is_in_turn || follows_bid)
+                && (is_admitted && paused.is_none() && !transfer.is_reservation())
+                && (quoted.is_some() || bidding.wants(self, row))
+            {
+                let bidder = Bidder {
+                    command: place,
+                    step: transfer.into(),
+                    is_plain: true,
+                    is_chained: follows_bid,
+                    row,
+                    credits: credit_vote.into(),
+                    home: route.id,
+                    legs: &[route.credit],
+                    debit: route.debit,
+                };
+                previous_is_bid = self.bid(bidding, bidder, (votes, &mut tally), &verdicts)?;
+            }
+            let is_due = is_admitted && is_in_turn && !previous_is_bid;
             let may_run = is_due && paused.is_none();
-            if may_run {
+            if may_run || previous_is_bid {
                 self.mark_if_operators(origin, || transfer.into(), &mut verdicts);
             }
             let outcome = if let Some((debit, quote)) = quoted {
@@ -262,7 +299,6 @@ impl Books {
                 verdicts[debit].debits.push(outcome.flatten());
                 outcome.flatten()
             } else {
-                let row = rows.next().expect("each debit has been looked up");
                 let outcome = if may_run { self.debit(transfer, row, credit_vote)? } else { None };
                 self.list_if_declined(transfer, outcome);
                 outcome
@@ -275,6 +311,7 @@ impl Books {
                 Some(outcome) => events.extend(std::iter::once_with(|| {
                     Event::Decided(origin, Decision { transfer, outcome, time })
                 })),
+                None if previous_is_bid => {}
                 None if is_due && let Some(side) = paused => {
                     events.push(Event::Paused(origin, transfer.id, side))
                 }
@@ -284,6 +321,9 @@ impl Books {
         // A route that has changed in memory would have led to another request's votes.
         if !votes.iter().zip(&verdicts).all(|(votes, verdicts)| verdicts.answer_all_of(votes)) {
             return Err(Divergence::Message);
+        }
+        if let Some(bidding) = bidding {
+            self.send_pool(bidding, &mut verdicts);
         }
         self.report_operators_steps(entry, &events[first_event..]);
         Ok(verdicts)
