@@ -14,6 +14,7 @@ use model::{
 };
 
 use crate::books::account_table::{AccountTable, RowChecksum};
+use crate::books::caps::loans_cancel_out;
 use crate::stored::checkpoint::Header;
 use crate::{BackupCut, BadCut, CheckpointImage, Map, Partition, Rebuild};
 
@@ -139,7 +140,9 @@ impl Mirror {
             sums[1] += tally.holds.len() as i128 - count as i128;
             sums[2] += tally.held - held;
         }
-        ((hashes, sums) == Default::default()).then_some(()).ok_or(BadCut::Unbalanced)
+        let caps = mirrors.iter().map(|it| &it.rebuild.snapshot.state.caps);
+        let is_balanced = (hashes, sums) == Default::default() && loans_cancel_out(caps);
+        is_balanced.then_some(()).ok_or(BadCut::Unbalanced)
     }
 
     /// Every partition at the cut that has just passed that check.

@@ -8,7 +8,7 @@
 //! Invariant: the loans of a member add up to zero over all partitions. Its slices therefore add up to its headroom,
 //! whatever the cap is changed to.
 
-use model::{Cap, MemberId, PartitionId};
+use model::{Cap, Legs, MemberId, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Books, Map};
@@ -45,6 +45,13 @@ impl Caps {
     pub fn loans(&self) -> impl Iterator<Item = (MemberId, i128)> {
         self.by_member.iter().map(|(&member, &(_, loan))| (member, loan))
     }
+}
+
+/// Whether the partitions' loans of each member add up to zero.
+pub(crate) fn loans_cancel_out<'a>(all: impl Iterator<Item = &'a Caps>) -> bool {
+    let mut sums = Legs::default();
+    sums.add_loans(all.flat_map(Caps::loans));
+    sums.loans.is_empty()
 }
 
 /// One partition's share of a sum. The shares add up to it, and none has the other sign.

@@ -8,13 +8,18 @@ use std::collections::BTreeMap;
 use model::{AccountId, AccountStatus, Amount, Rules, StepKey};
 
 use crate::Books;
+use crate::books::caps::loans_cancel_out;
 
 impl Books {
     /// Returns the first invariant that does not hold. The slice has the books of every partition, in their
     /// order, and all must have finished the same epoch.
     pub fn broken_invariant(all: &[&Self]) -> Option<&'static str> {
         let total: i128 = all.iter().map(|books| books.net_position()).sum();
+        let caps = all.iter().map(|books| &books.state.caps);
         let checks = require(total == 0, "all balances and the issuer's add up to zero")
+            .and_then(|()| {
+                require(loans_cancel_out(caps), "a member's slices add up to its headroom")
+            })
             .and_then(|()| all.iter().try_for_each(|books| books.check_holds(all)))
             .and_then(|()| all.iter().try_for_each(|books| books.check_accounts(all)));
         checks.err()

@@ -54,7 +54,7 @@ impl Evidence {
             postings,
             discrepancies: [self.discrepancies, discrepancies].concat(),
             archive: if self.recent == whole.recent { archive } else { self.archive },
-            legs: Legs { net: self.legs.net, ..legs },
+            legs: Legs { net: self.legs.net, loans: self.legs.loans, ..legs },
             is_partial: false,
             ..self
         }
@@ -104,6 +104,9 @@ pub struct Legs {
     pub undecided: Sketch,
     /// The postings minus the totals of their cut-offs.
     pub uncounted: UncountedPostings,
+    /// What the partition has borrowed of each capped member's headroom, unless that is zero.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub loans: BTreeMap<MemberId, i128>,
 }
 
 impl Legs {
@@ -112,6 +115,20 @@ impl Legs {
         self.unmatched.merge(&other.unmatched);
         self.undecided.merge(&other.undecided);
         self.uncounted.merge(&other.uncounted);
+        self.add_loans(other.loans.iter().map(|(&member, &loan)| (member, loan)));
+    }
+
+    pub fn add_loans(&mut self, loans: impl Iterator<Item = (MemberId, i128)>) {
+        for (member, loan) in loans {
+            let sum = self.loans.remove(&member).unwrap_or(0).wrapping_add(loan);
+            self.loans.extend((sum != 0).then_some((member, sum)));
+        }
+    }
+
+    /// Says what is wrong if a member's loans do not cancel out, once every partition has been merged.
+    pub fn loose_loan(&self) -> Option<String> {
+        let (member, sum) = self.loans.first_key_value()?;
+        Some(format!("the partitions' shares of the cap of member {member} are off by {sum}"))
     }
 
     /// Whether nothing is left over, once every partition has been merged.

@@ -160,6 +160,7 @@ impl Finding {
         let miscounted = legs.uncounted.first_cutoff().map(|cutoff| {
             unbalanced(format!("the totals of cut-off {cutoff} are not those of its postings"))
         });
-        total.into_iter().chain(mismatches.into_iter().flatten()).chain(miscounted)
+        let others = miscounted.into_iter().chain(legs.loose_loan().map(unbalanced));
+        total.into_iter().chain(mismatches.into_iter().flatten()).chain(others)
     }
 }

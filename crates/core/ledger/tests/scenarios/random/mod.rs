@@ -4,6 +4,7 @@
 //! from any replica. Replicas restart from their own checkpoints or from each other's. Every replica
 //! must finish every epoch alike, and as the `naive` ledger does.
 
+mod caps;
 mod naive;
 mod ordered;
 mod pause;
@@ -11,7 +12,7 @@ mod recovery;
 mod reference;
 mod workload;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use meridian_ledger::{
@@ -79,6 +80,8 @@ struct Group {
     commands: Vec<Command>,
     /// The end of each epoch from 0 onwards, as the first replica to finish it saw it.
     history: Vec<EpochEnd>,
+    /// The answers that each epoch's third pass gave.
+    late: BTreeMap<Epoch, Vec<Event>>,
 }
 
 impl Group {
@@ -122,7 +125,7 @@ impl Cluster {
             let node = |_| Node::empty(id, placement, dedup_window);
             let mut nodes: Vec<_> = (0..REPLICAS).map(node).collect();
             let history = vec![EpochEnd::take(&mut nodes[0].replica)];
-            Group { log: Vec::new(), nodes, commands: Vec::new(), history }
+            Group { log: Vec::new(), nodes, commands: Vec::new(), history, late: BTreeMap::new() }
         };
         let mut groups: Vec<_> = placement.all().map(group).collect();
         let commands = career.iter().map(|career| career.switch(0)).collect();
@@ -210,7 +213,9 @@ impl Cluster {
         let receipts = receipts.take(rng.random_range(0..12)).collect();
         let commands =
             if rng.random_ratio(1, 6) { Vec::new() } else { mem::take(&mut group.commands) };
-        group.commands.extend(commands.iter().filter(|_| rng.random_ratio(1, 10)).cloned());
+        let may_repeat = |it: &&Command| !self.workload.traffic.has_caps || it.admin_op().is_none();
+        let repeated = commands.iter().filter(may_repeat).filter(|_| rng.random_ratio(1, 10));
+        group.commands.extend(repeated.cloned());
         // The leaders' clocks disagree by several epochs, so the entries' times often go back.
         let ticks = epoch.0 + (7 * epoch.0 + 5 * (partition + leader) as u64) % 11;
         let time = Timestamp(ticks * if self.workload.traffic.has_payments { 100 } else { 1 });
@@ -263,14 +268,16 @@ impl Cluster {
     fn advance(&mut self, partition: usize, node: usize) -> bool {
         let closed = self.groups.iter().map(Group::logged).min().unwrap();
         let stable = self.stable();
-        let Group { nodes, history, .. } = &mut self.groups[partition];
+        let Group { nodes, history, late, .. } = &mut self.groups[partition];
         let Node { replica, unstable, checkpoint } = &mut nodes[node];
         let epoch = replica.partition().epoch().next();
+        let early = replica.events.len();
         let advance = replica.advance().unwrap();
         // P4 and P6: whatever is sent after an answer must fall into a later epoch, in any log.
         assert!(replica.events.is_empty() || epoch <= closed, "epoch {epoch} is answered early");
         assert!(replica.executor.stable() <= stable, "a log lacks the receipt of a stable epoch");
         if matches!(advance, Advance::Finished { .. }) {
+            late.insert(epoch, replica.events[early..].to_vec());
             let end = EpochEnd::take(replica);
             match history.get(epoch.0 as usize) {
                 Some(first) => assert_eq!(end, *first, "replicas differ in epoch {epoch}"),
@@ -395,7 +402,14 @@ impl Cluster {
                 let entry = group.log.iter().find(|entry| entry.epoch.0 == epoch as u64);
                 entry.map(|entry| entry.commands.clone()).unwrap_or_default()
             };
-            let commands: Vec<_> = self.groups.iter().map(commands).collect();
+            let mut commands: Vec<_> = self.groups.iter().map(commands).collect();
+            // The naive ledger does not know when the audit log's window has a gap.
+            let is_left_out = |event: &Event| {
+                self.workload.traffic.has_caps && matches!(event, Event::AdminOpUndecided(..))
+            };
+            if self.groups[0].history[epoch].events.iter().any(is_left_out) {
+                commands[0].retain(|command| command.admin_op().is_none());
+            }
             let memories: Vec<_> = self.groups.iter().map(|it| self.memory(it, epoch)).collect();
             let entries = self.groups.iter().flat_map(|group| &group.log);
             let times = entries.filter(|entry| entry.epoch.0 <= epoch as u64).map(|it| it.time);
@@ -403,16 +417,26 @@ impl Cluster {
             if self.loss_after == Some(Epoch(epoch as u64 - 1)) {
                 naive.begin_after_loss();
             }
+            let entry_time = |group: &Group| {
+                let entry = group.log.iter().find(|entry| entry.epoch.0 == epoch as u64);
+                entry.map(|entry| entry.time).unwrap_or_default()
+            };
+            naive.entry_times = self.groups.iter().map(entry_time).collect();
+            let late = self.groups.iter().flat_map(|group| &group.late[&Epoch(epoch as u64)]);
+            naive.note_bids(late);
             let answers = naive.execute(Epoch(epoch as u64), time, &commands, &memories);
             for ((id, group), answers) in self.placement.all().zip(&self.groups).zip(answers) {
                 let end = &group.history[epoch];
                 let events =
                     end.events.iter().filter(|it| !matches!(it, Event::AdminOpFinished(..)));
+                let events = events.filter(|it| !is_left_out(it));
                 let mut events = Vec::from_iter(events.cloned());
                 events.sort_by_key(|it| {
                     matches!(it, Event::Position(..) | Event::ChangedOwn(..) | Event::Opened(..))
                 });
-                assert_eq!(events, answers, "in epoch {epoch}");
+                for place in 0..events.len().max(answers.len()) {
+                    assert_eq!(events.get(place), answers.get(place), "in epoch {epoch}");
+                }
                 assert_eq!(end.accounts, naive.accounts_of(id), "after epoch {epoch}");
             }
         }
@@ -447,7 +471,7 @@ fn p2_p3_p4_p6_every_replica_answers_as_a_naive_ledger_does() {
     let seen = for_each_seed(|seed| {
         let mut cluster = Cluster::run(
             seed,
-            Traffic { is_hostile: false, has_payments: false, has_batches: false },
+            Traffic { is_hostile: false, has_payments: false, has_batches: false, has_caps: false },
         );
         cluster.check_double_entry();
         cluster.compare_with_naive_ledger();
@@ -488,7 +512,7 @@ fn no_command_makes_a_replica_panic_diverge_or_create_money() {
     for_each_seed(|seed| {
         let mut cluster = Cluster::run(
             seed,
-            Traffic { is_hostile: true, has_payments: false, has_batches: false },
+            Traffic { is_hostile: true, has_payments: false, has_batches: false, has_caps: false },
         );
         cluster.check_double_entry();
         cluster.check_standby();
@@ -501,7 +525,7 @@ fn p8_to_p13_every_replica_decides_payments_as_a_naive_ledger_does_also_after_a_
     let seen = for_each_seed(|seed| {
         let mut cluster = Cluster::run(
             seed,
-            Traffic { is_hostile: false, has_payments: true, has_batches: false },
+            Traffic { is_hostile: false, has_payments: true, has_batches: false, has_caps: false },
         );
         cluster.check_double_entry();
         cluster.compare_with_naive_ledger();
@@ -542,7 +566,7 @@ fn no_step_makes_a_replica_panic_diverge_or_create_money() {
     for_each_seed(|seed| {
         let cluster = Cluster::run(
             seed,
-            Traffic { is_hostile: true, has_payments: true, has_batches: false },
+            Traffic { is_hostile: true, has_payments: true, has_batches: false, has_caps: false },
         );
         cluster.check_double_entry();
         cluster

@@ -4,7 +4,8 @@ use super::reference::Career;
 use super::workload::Traffic;
 use super::{Cluster, for_each_seed};
 
-const BATCHES: Traffic = Traffic { is_hostile: false, has_payments: true, has_batches: true };
+const BATCHES: Traffic =
+    Traffic { is_hostile: false, has_payments: true, has_batches: true, has_caps: false };
 
 #[test]
 fn p3_p6_every_replica_decides_ordered_batches_as_a_naive_ledger_does() {

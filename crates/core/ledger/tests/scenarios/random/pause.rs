@@ -54,7 +54,7 @@ fn every_replica_pauses_the_payments_that_a_naive_ledger_does_and_no_others() {
     let seen = for_each_seed(|seed| {
         let mut cluster = Cluster::run(
             seed,
-            Traffic { is_hostile: false, has_payments: true, has_batches: false },
+            Traffic { is_hostile: false, has_payments: true, has_batches: false, has_caps: false },
         );
         cluster.go_on_after_a_loss();
         cluster.check_double_entry();

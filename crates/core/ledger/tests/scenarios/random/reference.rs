@@ -155,6 +155,7 @@ fn released_rules_answer_and_archive_as_they_did() {
                 is_hostile: seed % 4 == 3,
                 has_payments: seed % 6 != 5,
                 has_batches: false,
+                has_caps: false,
             };
             let cluster = Cluster::run_under(seed, traffic, Some(career));
             let rules = cluster.groups[0].nodes[0].replica.partition().rules();

@@ -1,10 +1,10 @@
 //! The commands of a random run. Its few accounts lie near their limits or near an overflow.
 
 use meridian_ledger::{
-    AccountId, AdminAction, AdminOp, Amount, AuditLog, Balance, CallRef, Change, Command, CutTag,
-    Deadline, FollowUp, Leg, MemberId, Opening, OverdraftLimit, OwnBlock, OwnOpening, PartitionId,
-    Payment, PaymentStep, Placement, Request, StepAction, StepKey, StepOutcome, StepRequest,
-    Timestamp, Transfer, TransferId, VerifyId,
+    AccountId, AdminAction, AdminOp, Amount, ArchiveOffset, AuditLog, Balance, CallRef, Cap,
+    Change, Command, CutTag, Deadline, FollowUp, Leg, MemberId, Opening, OverdraftLimit, OwnBlock,
+    OwnOpening, PartitionId, Payment, PaymentStep, Placement, Request, StepAction, StepKey,
+    StepOutcome, StepRequest, Timestamp, Transfer, TransferId, VerifyId,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::reference::Career;
 use crate::bank::account;
 use crate::malformed::corrupted;
 use crate::payments::{POST, give_back, payment, switch, void};
@@ -31,6 +32,8 @@ pub struct Traffic {
     pub has_payments: bool,
     /// Whether some chains are ordered batches, which debit several accounts.
     pub has_batches: bool,
+    /// Whether it switches to the newest rules, caps members and stops their debits.
+    pub has_caps: bool,
 }
 
 pub struct Workload {
@@ -79,6 +82,11 @@ impl Workload {
                     ],
                 )
             }
+            3..7 if self.traffic.has_caps => {
+                let action = AdminAction::Change(self.risk_control());
+                (admin, vec![Command::AdminOp(origin, AdminOp::new(TransferId(0), action).into())])
+            }
+            40..42 if self.traffic.has_caps => (admin, vec![Career::NEWEST.switch(0)]),
             3..10 => {
                 let id = TransferId(self.rng.random_range(0..self.calls).into());
                 (admin, vec![Command::AdminOp(origin, AdminOp::new(id, self.action()).into())])
@@ -131,6 +139,15 @@ impl Workload {
                 (self.placement.of_account(debit), commands)
             }
         };
+        let commands = commands.into_iter().map(|command| match command {
+            // The naive ledger does not know when the newest rules want an operation's ID looked up again.
+            Command::AdminOp(origin, op) if self.traffic.has_caps => {
+                let op = AdminOp::new(TransferId(self.calls.into()), op.action);
+                Command::LookedUpOp(origin, op.into(), ArchiveOffset(u64::MAX))
+            }
+            other => other,
+        });
+        let commands = Vec::from_iter(commands);
         if self.traffic.has_batches && self.traffic.is_hostile && self.rng.random_ratio(1, 4) {
             return (partition, commands.into_iter().map(Command::into_ordered).collect());
         }
@@ -256,7 +273,10 @@ impl Workload {
     fn opening(&mut self, account: AccountId) -> Opening {
         let (member, limit) = (self.member(), self.limit());
         let lowest = if self.traffic.is_hostile { i64::MIN } else { -(limit.get() as i64) };
-        let balance = self.pick([lowest, 0, 0, 10, i64::MAX - 10, i64::MAX - 10, i64::MAX]);
+        let mut balance = self.pick([lowest, 0, 0, 10, i64::MAX - 10, i64::MAX - 10, i64::MAX]);
+        if self.traffic.has_caps {
+            balance = self.pick([balance, 20, 100, 1_000]);
+        }
         unchecked((account, member, Balance(balance), limit))
     }
 
@@ -274,6 +294,16 @@ impl Workload {
         })
     }
 
+    fn risk_control(&mut self) -> Change {
+        let limit = self.pick([0, 3, 10, 10, 30, 100, MOST]).try_into().unwrap();
+        match (self.rng.random_range(0..16), self.member()) {
+            (0, member) => Change::ClearCap(member),
+            (1, member) => Change::StopDebits(member),
+            (2..6, member) => Change::ResumeDebits(member),
+            (_, member) => Change::SetCap(member, Cap { limit, warn_below: limit }),
+        }
+    }
+
     fn misdirect(&mut self, partition: PartitionId) -> PartitionId {
         let any = PartitionId(self.rng.random_range(0..self.placement.partitions.get()));
         if self.traffic.is_hostile { self.pick([any, partition]) } else { partition }
@@ -288,7 +318,12 @@ impl Workload {
     }
 
     fn amount(&mut self) -> Amount {
-        self.pick([1, 1, 2, 3, 5, 5, 8, 10, MOST / 2, MOST - 10, MOST]).try_into().unwrap()
+        let mut units = self.pick([1, 1, 2, 3, 5, 5, 8, 10, MOST / 2, MOST - 10, MOST]);
+        // One huge payment would put a member far from its cap for the rest of the run.
+        if self.traffic.has_caps && self.rng.random_ratio(19, 20) {
+            units = units % 10 + 1;
+        }
+        units.try_into().unwrap()
     }
 
     fn limit(&mut self) -> OverdraftLimit {

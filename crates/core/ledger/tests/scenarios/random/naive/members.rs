@@ -70,6 +70,9 @@ impl NaiveLedger {
         match (self.accounts.get(&account).map(|it| it.member), rival.map(|it| it.member)) {
             _ if self.switched.is_none() => NotEnabled,
             (None, _) if self.suspended.contains(&member) => MemberSuspended,
+            (Some(owner), _) if owner == member && self.is_known_as_closed(account) => {
+                AccountClosed
+            }
             (Some(owner), _) | (_, Some(owner)) if owner == member => AlreadyMade,
             (Some(_), _) | (_, Some(_)) => NotYours,
             _ if self.paused_openings.contains(&member) => OwnChange::Paused,

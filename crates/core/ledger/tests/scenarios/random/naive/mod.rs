@@ -1,6 +1,7 @@
 //! A ledger on one thread, with every account and every ID in one place. It has no partitions,
 //! messages or dedup window, and it uses none of the product's arithmetic.
 
+mod caps;
 mod members;
 mod ordered;
 mod steps;
@@ -16,6 +17,7 @@ use meridian_ledger::{
     Timestamp,
 };
 
+use self::caps::Caps;
 pub use self::steps::Memory;
 
 const BALANCE_MAX: i128 = i64::MAX as i128;
@@ -26,6 +28,11 @@ pub struct NaiveLedger {
     time: Timestamp,
     /// The epoch at whose end payments were switched on.
     switched: Option<Epoch>,
+    /// Whether that switch was to the newest rules.
+    is_newest: bool,
+    /// The time of each log's entry in the next epoch.
+    pub entry_times: Vec<Timestamp>,
+    caps: Caps,
     accounts: BTreeMap<AccountId, Account>,
     openings: BTreeMap<AccountId, Opening>,
     suspended: BTreeSet<MemberId>,
@@ -75,6 +82,9 @@ impl NaiveLedger {
             hold_slots,
             time,
             switched,
+            is_newest: false,
+            entry_times: Vec::new(),
+            caps: Caps::default(),
             accounts,
             openings,
             suspended,
@@ -146,16 +156,26 @@ impl NaiveLedger {
             }
         }
         for command in &logs[AuditLog::ADMIN_PARTITION.index()] {
-            if let Command::AdminOp(_, op) = command {
+            if let Some((_, op, _)) = command.admin_op() {
                 self.operate(op);
             }
         }
         for command in &logs[AuditLog::ADMIN_PARTITION.index()] {
-            if matches!(command, Command::Upgrade(it) if it.rules == Rules::PAYMENTS) {
+            if let Command::Upgrade(it) = command {
+                self.is_newest = it.rules == Rules::NEWEST;
                 self.switched.get_or_insert(epoch);
             }
         }
         answers
+    }
+
+    fn is_open_but_for_its_member(&self, id: AccountId) -> bool {
+        let account = self.accounts.get(&id);
+        account.is_some_and(|it| it.status == Open && !self.suspended.contains(&it.member))
+    }
+
+    fn is_known_as_closed(&self, id: AccountId) -> bool {
+        self.is_newest && self.accounts[&id].status == Closed
     }
 
     fn usable(&self, id: AccountId) -> Result<Account, DeclineReason> {
@@ -169,6 +189,12 @@ impl NaiveLedger {
 
     fn available(&self, account: &Account) -> i128 {
         balance(account) + i128::from(account.limit.get()) - self.held(account.id)
+    }
+
+    /// What the open holds will credit to the account, if the rules keep room for that.
+    fn reserved(&self, id: AccountId) -> i128 {
+        let holds = self.holds.iter().filter(|_| self.is_newest);
+        holds.map(|it| steps::share_of(id, &it.step)).sum()
     }
 
     /// Checks P3 for every posting.
@@ -191,6 +217,7 @@ impl NaiveLedger {
     fn open(&mut self, opening: Opening) -> OpeningResult {
         let Opening { account: id, member, balance, limit, .. } = opening;
         match self.openings.get(&id) {
+            Some(_) if self.is_known_as_closed(id) => OpeningResult::Conflict,
             Some(first) if *first == opening => OpeningResult::AlreadyOpen,
             Some(_) => OpeningResult::Conflict,
             None if balance.0 != 0 && self.suspended.contains(&member) => {
@@ -242,14 +269,20 @@ impl NaiveLedger {
                 self.paused_openings.remove(&member);
                 return Ok(_ = self.quotas.insert(member, accounts));
             }
-            _ => change.account().unwrap(),
+            _ => match change.account() {
+                Some(id) => id,
+                None => return self.control_risk(change),
+            },
         };
-        let status = self.account(id).ok_or(Refusal::UnknownAccount)?.status;
-        let held = self.held(id);
+        let mut status = self.account(id).ok_or(Refusal::UnknownAccount)?.status;
+        if self.is_newest && self.is_open_but_for_its_member(id) {
+            status = Open;
+        }
+        let (held, reserved) = (self.held(id), self.reserved(id));
         let account = self.accounts.get_mut(&id).unwrap();
         match change {
             Change::Close(_) if balance(account) != 0 => return Err(Refusal::NotEmpty),
-            Change::Close(_) if held > 0 => return Err(Refusal::FundsHeld),
+            Change::Close(_) if held + reserved > 0 => return Err(Refusal::FundsHeld),
             Change::Close(_) => account.status = Closed,
             _ if status == Closed => return Err(Refusal::AccountClosed),
             Change::Block(_) => account.status = Blocked,
@@ -265,7 +298,7 @@ impl NaiveLedger {
                 return Err(Refusal::AccountBlocked);
             }
             Change::Fund(_, amount)
-                if balance(account) + i128::from(amount.get()) > BALANCE_MAX =>
+                if balance(account) + reserved + i128::from(amount.get()) > BALANCE_MAX =>
             {
                 return Err(Refusal::Overflow);
             }
@@ -287,7 +320,9 @@ impl NaiveLedger {
         let mut words = Vec::new();
         for entry in admin.audit_log() {
             match entry.action {
-                AuditAction::Opened(range) => opened += range.count as usize,
+                AuditAction::Opened(range) | AuditAction::OpenedFor(range, _) => {
+                    opened += range.count as usize
+                }
                 AuditAction::Upgraded { .. } => {}
                 AuditAction::ConfirmedBlocks(word) => words.push(word),
                 AuditAction::Changed { id, change, refusal } => {

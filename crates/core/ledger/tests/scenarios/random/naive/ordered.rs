@@ -1,16 +1,16 @@
-//! How the naive ledger decides the rows of ordered batches. It knows the rules that first had payments.
+//! How the naive ledger decides the rows of ordered batches. It knows the rules that first had payments, and the newest.
 //!
 //! A row sees the ledger as the epoch found it, and what its own log's earlier rows have done. It is decided only if the
 //! other requests of the epoch cannot change its outcome.
 
 use std::collections::BTreeMap;
 
-use meridian_ledger::DeclineReason::{InsufficientFunds, Overflow};
-use meridian_ledger::StepAction::Hold;
+use meridian_ledger::DeclineReason::{CapExceeded, InsufficientFunds, Overflow};
+use meridian_ledger::StepAction::{Hold, Post, Void};
 use meridian_ledger::StepOutcome::{Declined, Held, Settled};
 use meridian_ledger::{AccountId, Command, DeclineReason, PaymentStep};
 
-use super::steps::{Verdict, name, request_of, total};
+use super::steps::{Verdict, name, request_of, share_of, total};
 use super::{Deferred, NaiveLedger};
 
 /// One log's ordered rows.
@@ -26,6 +26,8 @@ struct Payer {
     funds: i128,
     /// What all the other requests would take.
     rivals: i128,
+    /// The most that the other requests which are booked earlier could bring in or release.
+    gains: i128,
     is_sure_of_a_slot: bool,
 }
 
@@ -50,7 +52,8 @@ impl NaiveLedger {
             let is_near = |it| self.placement.of_account(it) == self.placement.of_account(id);
             let holds = requests.iter().filter(|(_, it)| matches!(it.action, Hold(..)));
             let other_holds = holds.filter(|(_, it)| is_near(it.payment.debit)).skip(1).count();
-            let payer = self.usable(id).map(|account| Payer {
+            let payer = self.able_to_pay(id).map(|account| Payer {
+                gains: if self.is_newest { self.gains(id, log, logs) } else { 0 },
                 funds: self.available(&account),
                 rivals: rivals.map(|(_, it)| total(it)).sum(),
                 is_sure_of_a_slot: !self.is_out_of_slots(id, other_holds),
@@ -58,6 +61,20 @@ impl NaiveLedger {
             batches[log].payers.insert(id, payer);
         }
         batches
+    }
+
+    fn gains(&self, id: AccountId, batch: usize, logs: &[Vec<Command>]) -> i128 {
+        let ends_a_hold = |command: &Command| {
+            let step = request_of(command).map(|it| it.step).filter(|it| it.payment.debit == id);
+            matches!(command, Command::Expire(_))
+                || step.is_some_and(|it| matches!(it.action, Post | Void(_)))
+        };
+        let may_release = logs[self.placement.of_account(id).index()].iter().any(ends_a_hold);
+        let own = logs[batch].iter().filter(|it| !is_ordered(it));
+        let earlier = logs[..batch].iter().flatten().chain(own).filter_map(request_of);
+        let credits = earlier.filter(|it| !matches!(it.step.action, Hold(..) | Void(_)));
+        credits.map(|it| share_of(id, &it.step)).sum::<i128>()
+            + if may_release { self.held(id) } else { 0 }
     }
 
     pub(super) fn draw_in_order(
@@ -69,19 +86,23 @@ impl NaiveLedger {
         let (debit, legs) = (step.payment.debit, step.payment.legs.as_slice());
         let moved = |account| batch.moved.get(&account).copied().unwrap_or(0);
         let (needed, is_hold) = (total(&step) - moved(debit), matches!(step.action, Hold(..)));
+        let has_made_room = |account| {
+            if self.is_newest { batch.moved.contains_key(&account) } else { moved(account) < 0 }
+        };
         let outcome = match (self.check_deadline(&step).and(batch.payers[&debit]), fit) {
             _ if self.switched.is_none() => return Err("before the switch"),
             (Err(reason), _) => Declined(reason),
-            (Ok(payer), _) if needed > payer.funds => Declined(InsufficientFunds),
+            (Ok(payer), _) if needed > payer.funds + payer.gains => Declined(InsufficientFunds),
             (Ok(payer), _) if is_hold && !payer.is_sure_of_a_slot => return Err("slot in doubt"),
             (Ok(payer), _) if needed > (payer.funds - payer.rivals).max(0) => {
                 return Err("contested funds");
             }
             (_, Ok(false)) => return Err("postponed credit"),
-            (_, Err(Overflow)) if legs.iter().any(|leg| moved(leg.credit) < 0) => {
+            (_, Err(Overflow)) if legs.iter().any(|leg| has_made_room(leg.credit)) => {
                 return Err("room in doubt");
             }
             (_, Err(reason)) => Declined(reason),
+            _ if !self.fits_cap(&step) => Declined(CapExceeded),
             (Ok(payer), Ok(true)) => {
                 let spends_a_credit = total(&step) > payer.funds;
                 let how = if spends_a_credit { "spends its batch's credit" } else { "in order" };

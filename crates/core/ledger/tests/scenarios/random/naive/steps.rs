@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use meridian_ledger::AccountStatus::Open;
-use meridian_ledger::DeclineReason::{DeadlinePassed, InsufficientFunds, Overflow, TooManyHolds};
+use meridian_ledger::DeclineReason::{
+    CapExceeded, DeadlinePassed, InsufficientFunds, Overflow, TooManyHolds,
+};
 use meridian_ledger::StepAction::{Expire, Hold, Pay, Post, Return, Void};
 use meridian_ledger::StepOutcome::{Declined, Expired, Held, Settled, Voided};
 use meridian_ledger::{
@@ -35,6 +36,10 @@ pub fn request_of(command: &Command) -> Option<StepRequest> {
 
 fn sum(step: &PaymentStep, counts: impl Fn(&&Leg) -> bool) -> i128 {
     step.payment.legs.as_slice().iter().filter(counts).map(|it| i128::from(it.amount.get())).sum()
+}
+
+pub(super) fn share_of(account: AccountId, step: &PaymentStep) -> i128 {
+    sum(step, |leg| leg.credit == account)
 }
 
 pub(super) fn total(step: &PaymentStep) -> i128 {
@@ -101,7 +106,8 @@ impl NaiveLedger {
                 |it: &Command| if let Command::Expire(most) = it { usize::from(*most) } else { 0 };
             let mut overdue = self.holds.clone();
             overdue.retain(|it| self.placement.of_account(it.step.payment.debit) == partition);
-            overdue.retain(|it| expires(it) <= self.time.0);
+            let due = if self.is_newest { self.entry_times[partition.index()] } else { self.time };
+            overdue.retain(|it| expires(it) <= due.0);
             overdue.sort_by_key(|it| (expires(it), it.step.payment.id));
             overdue.iter().take(commands.iter().map(most).sum()).for_each(|it| self.expire(it));
         }
@@ -111,13 +117,22 @@ impl NaiveLedger {
                 endings[number] = Some(votes[number].and_then(|fit| self.end_hold(*step, fit)));
             }
         }
-        let mut answers = vec![Vec::new(); logs.len()];
-        for &((log, _, number), command, StepRequest { step, origin, .. }) in &requests {
+        self.count_headroom();
+        // Bids are decided after the other requests. Only the slots for holds can tell.
+        let is_bid = |number: usize| votes[number].is_ok() && self.was_bid(&requests[number].2);
+        let are_bids = Vec::from_iter((0..requests.len()).map(is_bid));
+        let mut in_turn = requests.clone();
+        in_turn.sort_by_key(|&((.., number), ..)| are_bids[number]);
+        let (mut answers, mut are_decided) =
+            (vec![Vec::new(); logs.len()], vec![false; requests.len()]);
+        for ((log, _, number), command, StepRequest { step, origin, .. }) in in_turn {
             let answers: &mut Vec<_> = &mut answers[log];
+            let may_be_bid = is_ordered(command) || self.is_capped(step.payment.debit);
+            assert!(may_be_bid || !are_bids[number], "{step:?} has no cap, and is answered late");
             let is_chained = matches!(command, Command::Chained(_) | Command::ChainedStep(_))
                 || matches!(command, Command::ChainedOrdered(_) | Command::ChainedOrderedStep(_));
-            let is_broken = is_chained
-                && matches!(answers.last(), Some(Event::Undecided(..) | Event::Paused(..)));
+            let previous = number.checked_sub(1).filter(|&it| requests[it].0.0 == log);
+            let is_broken = is_chained && previous.is_some_and(|it| !are_decided[it]);
             let verdict = endings[number].unwrap_or_else(|| {
                 let fit = votes[number]?;
                 match (is_broken, is_ordered(command)) {
@@ -126,6 +141,12 @@ impl NaiveLedger {
                     (false, false) => self.draw(step, fit),
                 }
             });
+            are_decided[number] = verdict.is_ok();
+            if self.is_capped(step.payment.debit) || are_bids[number] {
+                let path = if are_bids[number] { "bid" } else { "slice" };
+                let kind = if is_ordered(command) { "ordered: " } else { name(&step) };
+                self.seen.insert(format!("{kind}{path}: {verdict:?}"));
+            }
             self.seen.extend(verdict.err().map(|why| format!("{}{why}", name(&step))));
             answers.push(match (verdict, command.payment()) {
                 (Err(PAUSED_DEBIT), _) if !is_broken => {
@@ -165,6 +186,7 @@ impl NaiveLedger {
                 }
             }
         }
+        self.check_caps();
         answers
     }
 
@@ -217,12 +239,28 @@ impl NaiveLedger {
     /// smaller, or equal and earlier. One that does not fit alone is declined, and takes no room.
     fn credits_fit(&self, steps: &[PaymentStep], place: usize) -> Result<bool, DeclineReason> {
         let (own, mut all_fit) = (&steps[place], true);
-        let takes_room = |step: &PaymentStep| !matches!(step.action, Hold(..) | Void(_));
         for &Leg { credit, .. } in own.payment.legs.as_slice() {
-            let room = BALANCE_MAX - balance(&self.usable_in(own, credit)?);
-            let share = |step| sum(step, |leg| leg.credit == credit);
-            if share(own) > room {
+            let account = self.usable_in(own, credit)?;
+            let room = BALANCE_MAX - balance(&account) - self.reserved(credit);
+            let share = |step| share_of(credit, step);
+            let has_room_kept = |step: &PaymentStep| {
+                let mut holds = self.holds.iter().map(|it| &it.step);
+                self.is_newest
+                    && step.action == Post
+                    && holds.any(|it| it.payment.id == step.payment.id && share(it) > 0)
+            };
+            let takes_room = |step: &PaymentStep| match step.action {
+                Hold(..) => self.is_newest,
+                Void(_) => false,
+                _ => !has_room_kept(step),
+            };
+            if share(own) > room && !has_room_kept(own) {
                 return Err(Overflow);
+            }
+            // The payee's block of any leg's account stops a post.
+            if self.is_newest && self.owner(own.payment.legs.first().credit) == Some(account.member)
+            {
+                self.usable(credit)?;
             }
             let ahead = steps.iter().enumerate().filter(|&(other_place, other)| {
                 takes_room(other)
@@ -230,15 +268,14 @@ impl NaiveLedger {
                     && share(other) <= room
                     && (total(other), other_place) <= (total(own), place)
             });
-            all_fit &= ahead.map(|(_, other)| share(other)).sum::<i128>() <= room;
+            all_fit &= !takes_room(own) || ahead.map(|it| share(it.1)).sum::<i128>() <= room;
         }
-        Ok(all_fit || !takes_room(own))
+        Ok(all_fit)
     }
 
     /// A post heeds no member's block but the payee's.
     fn usable_in(&self, step: &PaymentStep, id: AccountId) -> Result<Account, DeclineReason> {
-        let open = |it: &&Account| it.status == Open && !self.suspended.contains(&it.member);
-        match self.accounts.get(&id).filter(open) {
+        match self.accounts.get(&id).filter(|_| self.is_open_but_for_its_member(id)) {
             Some(&account) if step.action == Post && id != step.payment.legs.first().credit => {
                 Ok(account)
             }
@@ -268,6 +305,7 @@ impl NaiveLedger {
 
     fn draw(&mut self, step: PaymentStep, fit: Result<bool, DeclineReason>) -> Verdict {
         let outcome = match (self.debit_fits(&step).and(fit), step.action) {
+            (Ok(true), _) if !self.fits_cap(&step) => Declined(CapExceeded),
             (Ok(true), Hold(..)) if self.is_out_of_slots(step.payment.debit, 0) => {
                 Declined(TooManyHolds)
             }
@@ -292,7 +330,7 @@ impl NaiveLedger {
 
     fn debit_fits(&self, step: &PaymentStep) -> Result<(), DeclineReason> {
         self.check_deadline(step)?;
-        let account = self.usable(step.payment.debit)?;
+        let account = self.able_to_pay(step.payment.debit)?;
         if total(step) <= self.available(&account) { Ok(()) } else { Err(InsufficientFunds) }
     }
 
@@ -323,6 +361,7 @@ impl NaiveLedger {
     pub(super) fn record(&mut self, step: PaymentStep, outcome: StepOutcome) -> StepDecision {
         let decision = StepDecision { step, outcome, time: self.time };
         self.seen.insert(format!("{}{outcome:?}", name(&step)));
+        self.use_headroom(&step, outcome);
         if self.accounts.keys().any(|&id| self.is_paused(id)) {
             self.seen.insert(format!("{}decided beside a pause", name(&step)));
         }
