@@ -53,4 +53,9 @@ impl BindingAnswers {
             answers.get(&request().key(placement.sites_key())).is_none_or(|&told| told == outcome)
         })
     }
+
+    /// The same for a request of another partition. Every partition has the same answers.
+    pub fn allow_key(&self, key: IntentKey, outcome: Told) -> bool {
+        self.0.iter().all(|(_, answers)| answers.get(&key).is_none_or(|&told| told == outcome))
+    }
 }

@@ -367,7 +367,7 @@ impl Executor {
 
         let (books, requests) = (&mut partition.books, received.requests());
         let verdicts = received.verdicts();
-        if let Some(resolution) = Resolution::of(books.id(), &verdicts)? {
+        if let Some(resolution) = Resolution::of(books, &verdicts)? {
             let (first_event, resolved) = (events.len(), resolution.verdicts());
             books.finish_bids(&sealed.entry, &resolution, events)?;
             books.finish(&requests, &credit_rows, &resolved)?;

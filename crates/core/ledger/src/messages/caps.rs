@@ -3,6 +3,7 @@
 use model::{AccountId, Amount, Leg, MemberId, PartitionId};
 use serde::{Deserialize, Serialize};
 
+use crate::IntentKey;
 use crate::messages::{Credits, Quote};
 
 /// A place in one of the lists that two partitions exchange, which are all in the order of the requests.
@@ -56,9 +57,9 @@ pub(crate) struct Bid {
     pub credits: Credits,
     /// Whether it must stay undecided if the bid before it does.
     pub is_chained: bool,
-    /// Whether [what its sender was told](crate::Told) allows a success, and a decline.
-    pub may_succeed: bool,
-    pub may_be_declined: bool,
+    /// It finds [what its sender was told](crate::Told), after a recovery. The bid cannot say that itself, because true
+    /// answers must change no message of an epoch that the old ledger has committed.
+    pub key: IntentKey,
     pub kind: BidKind,
 }
 

@@ -16,7 +16,7 @@ use crate::messages::caps::{Bid, BidKind, CapVotes, Place, Pool};
 use crate::messages::{Credits, Quote, Requests, Verdicts, Votes};
 use crate::passes::ordered::{Tally, next_quote};
 use crate::passes::transfers::CreditRows;
-use crate::{Books, Divergence, Entry, Intent, Map, PaymentRequest, Told};
+use crate::{Books, Divergence, Entry, Intent, Map, PaymentRequest};
 
 // The first pass.
 impl Books {
@@ -44,8 +44,8 @@ impl Books {
         let mut rows = [&credit_rows.transfers, &credit_rows.legs, &debit_rows].map(|it| it.iter());
         for (requests, votes) in requests.iter().zip(votes) {
             let legs = requests.steps.as_ref().map_or(0, |it| it.legs.len());
-            let lists: [(fn(usize) -> Place, _); 3] = [
-                (Place::Credit, requests.credits.len()),
+            let lists = [
+                (Place::Credit as fn(_) -> _, requests.credits.len()),
                 (Place::Leg, legs),
                 (Place::Debit, requests.debits.len()),
             ];
@@ -97,6 +97,7 @@ pub(super) struct Bidding {
     stakes: Vec<Vec<(usize, Place)>>,
     /// Whether an ordered row has made a bid. Every later one then does, because it may spend that row's credit.
     has_ordered: bool,
+    sites_key: [u8; 16],
 }
 
 /// A transfer, a pay, a hold or a return whose key is new, and which nothing bars or pauses.
@@ -117,14 +118,20 @@ pub(super) struct Bidder<'a> {
 
 impl Bidding {
     /// It is `None` unless some member is pooled.
-    pub fn begin(votes: &[&Votes]) -> Option<Self> {
+    pub fn begin(books: &Books, votes: &[&Votes]) -> Option<Self> {
         let short = votes.iter().flat_map(|it| &it.caps).flat_map(|it| &it.short);
         let mut pooled = Vec::from_iter(short.copied());
         pooled.sort_unstable();
         pooled.dedup();
         (!pooled.is_empty()).then(|| {
             let stakes = vec![Vec::new(); votes.len()];
-            Self { pooled, bids: Vec::new(), stakes, has_ordered: false }
+            Self {
+                pooled,
+                bids: Vec::new(),
+                stakes,
+                has_ordered: false,
+                sites_key: books.placement().sites_key(),
+            }
         })
     }
 
@@ -197,8 +204,6 @@ impl Books {
         };
         bidding.stakes[home.index()].push((number, key));
         bidding.stakes[self.id().index()].push((number, Place::Command(command)));
-        let [may_succeed, may_be_declined] = [Told::Succeeded, Told::Declined]
-            .map(|told| self.answers.allow(|| Intent::Payment(*step), told));
         bidding.bids.push(Bid {
             member,
             account,
@@ -207,8 +212,7 @@ impl Books {
             payer,
             credits,
             is_chained,
-            may_succeed,
-            may_be_declined,
+            key: Intent::Payment(*step).key(bidding.sites_key),
             kind,
         });
         Ok(true)

@@ -15,7 +15,7 @@ use crate::passes::control_totals::check_value_of_answer;
 use crate::passes::debit::judge_debit;
 use crate::passes::ordered::{Changes, credited_by};
 use crate::passes::steps::outcome_of_first;
-use crate::{Books, Command, Divergence, Entry, Event, Map, PartitionId, PaymentRequest};
+use crate::{Books, Command, Divergence, Entry, Event, Map, PartitionId, PaymentRequest, Told};
 
 /// What the bids come to for one partition.
 #[derive(PartialEq)]
@@ -68,9 +68,7 @@ impl LogSoFar {
             }
             (outcome, _) => outcome,
         };
-        let is_allowed =
-            if outcome == Outcome::Settled { bid.may_succeed } else { bid.may_be_declined };
-        is_allowed.then_some(outcome)
+        Some(outcome)
     }
 
     fn note_success(&mut self, bid: &Bid) {
@@ -91,14 +89,15 @@ impl LogSoFar {
 
 impl Resolution {
     /// It is `None` unless some member is pooled.
-    pub fn of(me: PartitionId, verdicts: &[&Verdicts]) -> Result<Option<Self>, Divergence> {
+    pub fn of(books: &Books, verdicts: &[&Verdicts]) -> Result<Option<Self>, Divergence> {
         if verdicts.iter().all(|it| it.pool.is_none()) {
             return Ok(None);
         }
-        Self::of_pools(me, verdicts).map(Some).ok_or(Divergence::Message)
+        Self::of_pools(books, verdicts).map(Some).ok_or(Divergence::Message)
     }
 
-    fn of_pools(me: PartitionId, verdicts: &[&Verdicts]) -> Option<Self> {
+    fn of_pools(books: &Books, verdicts: &[&Verdicts]) -> Option<Self> {
+        let me = books.id();
         let pools: Vec<&Pool> =
             verdicts.iter().map(|it| it.pool.as_deref()).collect::<Option<_>>()?;
         let members = &pools[me.index()].slices;
@@ -121,6 +120,7 @@ impl Resolution {
                     bid.member.map(|member| members.binary_search_by_key(&member, |it| it.0));
                 let purse = place.transpose().ok()?.map(|place| &mut purses[place]);
                 let outcome = log.decide(bid, purse.as_ref().map(|it| it.headroom));
+                let outcome = outcome.filter(|&it| books.answers.allow_key(bid.key, Told::of(it)));
                 if outcome == Some(Outcome::Settled) {
                     log.note_success(bid);
                     purse.into_iter().for_each(|purse| purse.draw(bid, sender, me));
@@ -228,7 +228,7 @@ impl Books {
         (used, verdicts): (&Resolution, &[&Verdicts]),
         events: &[Event],
     ) -> Result<(), Divergence> {
-        let again = Resolution::of(self.id(), verdicts)?;
+        let again = Resolution::of(self, verdicts)?;
         let again = again.filter(|it| it == used).ok_or(Divergence::CheckValue)?;
         let mut total = events.iter().map(check_value_of_answer).fold(0, u64::wrapping_add);
         for (place, outcome) in again.own {

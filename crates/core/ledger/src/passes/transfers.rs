@@ -223,7 +223,7 @@ impl Books {
             (routes.transfers.iter(), Tally::of(entry), self.time());
         let (mut previous_is_decided, mut positions, mut opened) = (true, 0, BTreeMap::new());
         // This pass leaves a bid undecided, and gives it no answer.
-        let (mut bidding, mut previous_is_bid) = (Bidding::begin(votes), false);
+        let (mut bidding, mut previous_is_bid) = (Bidding::begin(self, votes), false);
         for (place, command) in entry.commands.iter().enumerate() {
             let is_chained = command.is_chained();
             let is_in_turn = previous_is_decided || !is_chained;

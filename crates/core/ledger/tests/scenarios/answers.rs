@@ -43,6 +43,17 @@ fn bank() -> Bank {
     bank
 }
 
+/// In the second, the slices are so small that the debits become bids.
+fn requests_and_banks() -> impl Iterator<Item = (&'static (Queue, Told), fn() -> Bank)> {
+    let capped = || {
+        let mut bank = bank();
+        bank.cap(1, 66);
+        bank.cap(2, 0);
+        bank
+    };
+    REQUESTS.iter().flat_map(move |request| [bank, capped as fn() -> Bank].map(|it| (request, it)))
+}
+
 /// Executes what is queued, with these answers in the order of the logs. Returns the outcomes in that order.
 fn execute(bank: &mut Bank, told: &[Option<Told>]) -> Vec<Option<Told>> {
     let epoch = bank.commit_epoch();
@@ -79,7 +90,7 @@ fn execute(bank: &mut Bank, told: &[Option<Told>]) -> Vec<Option<Told>> {
 
 #[test]
 fn a_true_answer_changes_nothing_in_an_epoch_that_was_committed() {
-    for (send, outcome) in REQUESTS {
+    for (&(send, outcome), bank) in requests_and_banks() {
         let [unanswered, answered] = [None, Some(outcome)].map(|told| {
             let mut bank = bank();
             send(&mut bank);
@@ -92,18 +103,19 @@ fn a_true_answer_changes_nothing_in_an_epoch_that_was_committed() {
 
 #[test]
 fn a_request_that_would_contradict_its_answer_has_no_effect_and_can_be_sent_again() {
-    for (send, outcome) in REQUESTS {
+    for (&(send, outcome), bank) in requests_and_banks() {
         let others = [Told::Succeeded, Told::Declined, Told::Preempted];
         for told in others.into_iter().filter(|&it| it != outcome) {
             let mut bank = bank();
+            let changes = |bank: &Bank| {
+                let events = bank.replica(ADMIN).events.iter();
+                events.filter(|it| matches!(it, Event::AdminOpFinished(..))).count()
+            };
+            let before = changes(&bank);
             send(&mut bank);
             assert_eq!(execute(&mut bank, &[Some(told)]), [None]);
             assert_eq!([1, 2, 3].map(|it| bank.funds(it)), [(80, 40), (10, 0), (10, 0)]);
-            let events = &bank.replica(ADMIN).events;
-            assert_eq!(
-                events.iter().filter(|it| matches!(it, Event::AdminOpFinished(..))).count(),
-                1
-            );
+            assert_eq!(changes(&bank), before);
             send(&mut bank);
             assert_eq!(execute(&mut bank, &[None]), [Some(outcome)]);
         }
@@ -125,6 +137,16 @@ fn a_declined_transfer_does_not_take_the_funds_of_one_that_overtook_it_in_the_lo
     bank.send(&[transfer(1, 1, 2, 40), transfer(2, 1, 2, 40)]);
     let told = [Some(Told::Declined), Some(Told::Succeeded)];
     assert_eq!(execute(&mut bank, &told), [None, Some(Told::Succeeded)]);
+}
+
+#[test]
+fn a_bid_that_is_left_out_takes_no_headroom_and_is_not_overtaken_by_its_chain() {
+    let mut bank = bank();
+    bank.cap(1, 70);
+    bank.send_chain(&[transfer(1, 1, 2, 8), transfer(2, 1, 2, 1)]);
+    bank.send(&[transfer(3, 1, 2, 10)]);
+    let told = [Some(Told::Declined), None, Some(Told::Succeeded)];
+    assert_eq!(execute(&mut bank, &told), [None, None, Some(Told::Succeeded)]);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 mod admin;
 mod answers;
 mod bank;
+mod caps;
 mod checkpoints;
 mod epochs;
 mod feeds;
