@@ -183,11 +183,11 @@ def test_the_business_is_shown_and_users_text_stays_text(browser, lab, tmp_path)
     with door_to(lab) as link, visit(browser, link[0]) as page:
         members, statement, approvals = map(page.locator, ["#members", "#statement", "#approvals"])
         seven = members.locator("tr", has_text="member 7").locator("td")
-        at_first = ["member 7", "3,800", "0", "1,200", "0", "0", "5,000", "0"]
+        at_first = ["member 7", "3,800", "0", "-1,200", "1,200", "0", "0", "5,000", "0"]
         expect(seven).to_have_text(at_first)
         lab.operate("cutoff", "take")
         expect(page.locator("#cutoff b")).to_have_text("Cut-off 2")
-        expect(seven).to_have_text(["member 7", "3,750", "3,800", "50", "0", "0", "0", "0"])
+        expect(seven).to_have_text(["member 7", "3,750", "3,800", "-50", "50", "0", "0", "0", "0"])
         page.locator("#cutoffs").get_by_role("button", name="1").click()
         expect(seven).to_have_text(at_first)
         press(page, "member 8")
@@ -201,7 +201,8 @@ def test_the_business_is_shown_and_users_text_stays_text(browser, lab, tmp_path)
         last_backup = page.locator("#duties dd").first
         expect(last_backup).to_contain_text("none")
         lab.operate("backup", "take", "--to", tmp_path / "backups")
-        expect(last_backup).to_have_text(re.compile(r"^\d{4}-\d\d-\d\d"))
+        expect(last_backup).to_have_text(re.compile(r"^\d{4}-\d\d-\d\d .*, \d+ minutes? ago"))
+        expect(members).to_contain_text("The issuer's position is -5,000")
         expect(page.locator("#disks tbody tr").first).to_contain_text(re.compile(r"\d GB"))
 
         expect(approvals).to_contain_text("The two-person rule is off")
@@ -260,6 +261,11 @@ def test_every_step_and_leg_of_a_payment_is_shown(browser: Browser, lab: Lab) ->
         expect(fact(found, "Returned")).to_have_text("200")
         steps = ["Hold of 1,000: held", "Post of 600: settled", "Return of 200: settled, code AC04"]
         expect(found.locator("li")).to_contain_text(steps)
+        expect(found.locator("li").last).to_contain_text(back["return_id"])
+        expect(fact(found, "Transfer")).to_have_text(posted)
+        expect(fact(found, "Time")).to_contain_text("UTC")
+        page.get_by_role("search").get_by_role("textbox").fill(linked)
+        expect(found).to_be_empty()
         expect(fact(look_up(page, linked), "Linked leg 1")).to_have_text("25 to 3")
         look_up(page, "1")
         kinds = ["payment, linked leg 1", "payment", "return, code AC04", "post"]
@@ -316,6 +322,39 @@ def test_no_site_is_green_while_full_disks_refuse_transfers(browser: Browser, la
         expect(page.locator('.site[data-tone="bad"] .badge')).to_have_text(["out of space"] * 2)
 
 
+def test_whatever_the_status_warns_of_is_shown_and_is_not_green(browser: Browser, lab: Lab) -> None:
+    lab.run("up", "--sample", "10")
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        verdict = page.locator("#verdict")
+        expect(verdict).to_have_attribute("data-tone", "good")
+        lab.run("cut", "a:witness")
+        lab.run("fill-disk", "a1", "--leave-mb", "100")
+        lab.operate("certs", "rotate", "--node", "a2", "--days", "3")
+        for words in ["which site a needs", "a1 is down to its reserve", "certificate of a2 expires"]:
+            expect(verdict).to_contain_text(words)
+        expect(verdict).to_have_attribute("data-tone", "warn")
+        status = subprocess.check_output(
+            [os.environ["MERIDIAN"], "status", "--json", "--cluster", lab.folder / "lab.json"]
+        )
+        topics = {warning["topic"] for warning in json.loads(status)["warnings"]}
+        assert topics >= {"witness", "disk_space", "certificate"}
+
+
+def test_a_site_is_told_what_it_lacks(browser: Browser, lab: Lab) -> None:
+    lab.run("up", "--sample", "10")
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        verdict, site_b = page.locator("#verdict"), page.locator('.site[data-site="b"]')
+        lab.run("fill-disk", "b", "--leave-mb", "100")
+        expect(page.locator(".site .badge")).to_have_text(["reads only", "out of space"])
+        lab.run("kill", "b1")
+        lab.run("kill", "b2")
+        expect(site_b).to_contain_text("lacks 2 of 3 machines")
+        lab.run("cut", "a:b")
+        lab.run("kill", "witness")
+        expect(verdict).to_contain_text("No site serves")
+        expect(verdict).to_contain_text("It reaches neither site B nor the witness")
+
+
 def test_the_loss_of_both_sites_and_then_of_every_node_is_told_as_it_is(browser: Browser, lab: Lab) -> None:
     up_with_three_accounts(lab)
     for _ in range(51):
@@ -358,6 +397,13 @@ def test_an_approved_proposal_is_shown_and_so_is_its_use(browser: Browser, lab: 
         expect(proposal).to_contain_text("Approved by bob")
         lab.operate(*funding)
         expect(proposal.locator(".badge")).to_have_text("used")
+        too_much = ["accounts", "withdraw", "2", "--amount", "5", "--id", str(uuid.uuid4())]
+        lab.operate(*too_much, "--propose")
+        number = lab.ask("a", "GET", "/v1/proposals")["proposals"][-1]["proposal"]
+        lab.operate("approvals", "approve", number, "--as", "bob")
+        with pytest.raises(subprocess.CalledProcessError):
+            lab.operate(*too_much)
+        expect(proposal.locator(".badge")).to_have_text(["refused", "used"])
 
 
 def test_a_viewer_sees_the_console_until_the_certificate_is_revoked(browser: Browser, lab: Lab) -> None:

@@ -9,7 +9,9 @@ use std::time::Duration;
 use config::{Cluster, Node};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use service::{Call, Caller, Mode, NodeStatus, PartitionStatus, Reply, Status, Unconfirmed};
+use service::{
+    Call, Caller, Mode, NodeStatus, PartitionStatus, Reply, Status, Topic, Unconfirmed, Warning,
+};
 use tokio::time::{Instant, timeout_at};
 
 use crate::attempt_error::silent;
@@ -39,11 +41,19 @@ pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, config:
         .iter()
         .filter(|view| view.is_ready())
         .for_each(|view| unconfirmed.add(view.unconfirmed.clone()));
+    let others = Vec::from_iter(views.iter().map(|view| view.warnings.clone()));
     let best = views.into_iter().max_by_key(freshness);
     let mut best = best.unwrap_or_else(|| nobody_answers(cluster, errors));
     best.waiting_for.retain(|it| !stuck_logs.contains(it));
     best.waiting_for.extend(stuck_logs);
-    Ok(Status { rules, lost_ledger, unconfirmed, recoveries, standby, ..best })
+    let mut status = Status { rules, lost_ledger, unconfirmed, recoveries, standby, ..best };
+    // The standby's machines report to one node, so only the merged status can judge them.
+    status.judge();
+    for mut warnings in others {
+        warnings.retain(|it| it.topic != Topic::Standby);
+        Warning::merge(&mut status.warnings, warnings);
+    }
+    Ok(status)
 }
 
 /// Returns the views of all nodes that answer promptly, the best-informed first.
@@ -141,6 +151,7 @@ fn nobody_answers(cluster: &Cluster, errors: Vec<AttemptError>) -> Status {
         unconfirmed: Default::default(),
         standby: None,
         holds: Default::default(),
+        warnings: Vec::new(),
         rules: None,
         waiting_for: cluster.data_nodes().zip(errors).map(awaited).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
@@ -178,6 +189,7 @@ mod tests {
                 unconfirmed: Default::default(),
                 standby: None,
                 holds: Default::default(),
+                warnings: Vec::new(),
                 rules: None,
                 waiting_for: Vec::new(),
                 nodes: ["a", "a", "a", "b", "b", "b", "witness"].map(node).into(),

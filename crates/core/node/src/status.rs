@@ -183,6 +183,7 @@ pub(crate) fn status(
         unconfirmed: Default::default(),
         standby: None,
         holds: Default::default(),
+        warnings: Vec::new(),
         rules: None,
         nodes: nodes.collect(),
         partitions: partitions.collect(),

@@ -48,7 +48,7 @@ impl HistoryStatus {
     }
 
     /// Sentences for an operator about the node with this name.
-    pub fn warnings(&self, node: &str) -> Vec<String> {
+    pub(crate) fn warnings(&self, node: &str) -> Vec<String> {
         let ObjectsStatus { stores, short, lost, example, unindexed_bytes } = &self.objects;
         let faults = stores.iter().filter_map(|StoreStatus { name, fault }| {
             Some(format!("for {node}, the object store {name} {}", fault.as_ref()?))

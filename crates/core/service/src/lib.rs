@@ -20,6 +20,7 @@ mod standby;
 mod status;
 mod verification;
 mod versions;
+mod warnings;
 
 use std::time::Duration;
 
@@ -59,6 +60,7 @@ pub use verification::{
     VerifyRequest,
 };
 pub use versions::{RELEASE, Versions};
+pub use warnings::{Topic, Warning};
 
 /// The most accounts that one call may open.
 pub const OPENINGS_MAX: usize = 10_000;

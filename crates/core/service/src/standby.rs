@@ -107,7 +107,7 @@ impl StandbyStatus {
         self.machines.iter().filter_map(|machine| machine.lag_ms).min()
     }
 
-    pub fn warnings(&self) -> Vec<String> {
+    pub(crate) fn warnings(&self) -> Vec<String> {
         if self.is_obsolete {
             return vec![
                 "this ledger has no standby yet; set one up, or run `meridian standby remove`"

@@ -62,6 +62,9 @@ pub struct Status {
     pub standby: Option<crate::StandbyStatus>,
     /// What must happen before service is normal again, as text for an operator.
     pub waiting_for: Vec<String>,
+    /// What else an operator should look at, whatever the mode.
+    #[serde(default)]
+    pub warnings: Vec<crate::Warning>,
     pub nodes: Vec<NodeStatus>,
     pub partitions: Vec<PartitionStatus>,
 }
@@ -267,7 +270,7 @@ impl NodeStatus {
     pub const PARTS: [&str; 6] = ["stalls", "disk", "execution", "network", "link", "commits"];
 
     /// A sentence for an operator, if the node's disk is down to its reserve, or soon will be.
-    pub fn space_warning(&self) -> Option<String> {
+    pub(crate) fn space_warning(&self) -> Option<String> {
         let (name, space) = (&self.name, self.disk_space?);
         if space.is_in_reserve() {
             return Some(format!("the disk of {name} is down to its reserve; enlarge it now"));

@@ -1,7 +1,5 @@
 //! `meridian status`
 
-use std::time::SystemTime;
-
 use client::CertificateSurvey;
 use service::{Caller, CatchUp, DrainState, Mode, NodeStatus, Status};
 
@@ -39,6 +37,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         block_on(async { tokio::join!(client::status(&cluster, caller), survey) })?;
     let mut status = status?;
     status.waiting_for.extend(super::confirm_blocks::awaited(&status.unconfirmed, cluster.id));
+    status.warnings.extend(survey.nodes().filter_map(|(name, it)| it.expiry_warning(name)));
     if caller == Caller::Operator
         && let Err(error) = backup::host_records::note_status(&cluster, &status)
     {
@@ -53,13 +52,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         protection.map(|(protection, holder)| format!("  {}", protection.describe(holder))),
     );
     lines.extend(status.waiting_for.iter().map(|what| format!("  waiting for {what}")));
-    let warnings =
-        status.nodes.iter().flat_map(|it| [it.clock_warning(), it.space_warning()]).flatten();
-    let histories = status.nodes.iter().filter_map(|it| Some((&it.name, it.history.as_ref()?)));
-    let warnings = warnings.chain(histories.flat_map(|(name, history)| history.warnings(name)));
-    let warnings = warnings.chain(status.standby.iter().flat_map(|standby| standby.warnings()));
-    lines.extend(warnings.map(|warning| format!("  warning: {warning}")));
-    lines.extend(expiry_warnings(&survey));
+    lines.extend(status.warnings.iter().map(|warning| format!("  warning: {}", warning.text)));
     if answered {
         lines.push(String::new());
         lines.extend(table(&status));
@@ -74,18 +67,6 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         lines.extend(status.rules.map(|rules| rules_line(&status, rules)));
     }
     Ok(Report::new(&status, lines.join("\n")).answer(answered))
-}
-
-fn expiry_warnings(survey: &CertificateSurvey) -> impl Iterator<Item = String> {
-    let expiring =
-        survey.nodes().filter(|(_, it)| it.expires < SystemTime::now() + config::EXPIRY_NOTICE);
-    expiring.map(|(name, certificate)| {
-        format!(
-            "  warning: the certificate of {name} expires on {}, which shuts it out; run `meridian \
-             certs rotate --node {name}`",
-            certificate.expires.date()
-        )
-    })
 }
 
 pub(super) fn headline(status: &Status) -> String {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledger::{AuditAction, AuditEntry};
 use serde::Serialize;
-use service::{Call, Reply};
+use service::{Call, Reply, Topic, Warning};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -90,6 +90,15 @@ impl Duties {
 
     pub fn failures(self) -> [(&'static str, bool); 2] {
         [(VERIFY, self.verify_failed), (BACKUP_CHECK, self.backup_check_failed)]
+    }
+
+    pub fn warnings(self) -> impl Iterator<Item = Warning> {
+        let failed = [
+            (self.verify_failed, "the last verification did not find the ledger sound"),
+            (self.backup_check_failed, "the last check of a backup did not find it sound"),
+        ];
+        let failed = failed.into_iter().filter(|&(has_failed, _)| has_failed);
+        failed.map(|(_, text)| Warning::new(Topic::Duty, "ledger", text.to_owned()))
     }
 
     fn take(&mut self, entry: &AuditEntry) {

@@ -59,17 +59,17 @@ function drawCutoffs() {
   const ofCutoff = (it) => [link(it.cutoff, { "data-cutoff": it.cutoff }), moment(it.asked_at), verdict(it)];
   show("cutoffs", table({ Number: "", Taken: "", Result: "figure" }, cutoffs.toReversed().map(ofCutoff)));
 
-  const { cutoff, positions } = cutoffs.find((it) => it.cutoff === chosen) ?? cutoffs.at(-1);
+  const { cutoff, positions, issuer } = cutoffs.find((it) => it.cutoff === chosen) ?? cutoffs.at(-1);
   // The position comes first, because large amounts push the last columns out of view.
-  const headings = ["Position", "Previous", "Debits", "Credits", "Issued", "Opened", "Held"];
+  const headings = ["Position", "Previous", "Net", "Debits", "Credits", "Issued", "Opened", "Held"];
   const figures = Object.fromEntries(headings.map((it) => [it, "figure"]));
   // A cut-off from before the ledger had payments has only the balances.
   const ofMember = (it) => [
     link(`member ${it.member}`, { "data-find": `member ${it.member}` }),
     html("b", {}, money(it.balance)),
     money(it.previous_balance),
-    ...(it.net ? [it.debits, it.credits, it.issued, opened(it), it.held].map(money) : Array(5).fill("–")),
+    ...(it.net ? [it.net, it.debits, it.credits, it.issued, opened(it), it.held].map(money) : Array(6).fill("–")),
   ];
   show("members-title", `Members at cut-off ${cutoff}`);
-  show("members", table({ Member: "", ...figures }, positions.map(ofMember)));
+  show("members", table({ Member: "", ...figures }, positions.map(ofMember)), issuer != null && note(`The issuer's position is ${money(issuer)}.`));
 }

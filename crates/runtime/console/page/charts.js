@@ -81,9 +81,10 @@ function plot(id, { seconds, start, end, degradedPeriods, pointed }, axis, serie
   const [left, right, top, bottom] = [MARGIN.left, width - MARGIN.right, MARGIN.top, height - MARGIN.bottom];
   const x = (at) => left + ((Math.min(Math.max(at, start), end) - start) / (end - start)) * (right - left);
   const y = (value) => bottom - axis.height(value) * (bottom - top);
+  // A step of no length shows a second without neighbours as a dot.
   const line = (pick) => {
     const step = (it, index) =>
-      `${index > 0 && pick(seconds[index - 1]) != null ? "L" : "M"}${x(it.at)} ${y(pick(it))}`;
+      `${index > 0 && pick(seconds[index - 1]) != null ? "L" : "M"}${x(it.at)} ${y(pick(it))}h0`;
     return seconds.map((it, index) => (pick(it) == null ? "" : step(it, index))).join("");
   };
   const every = (end - start) / (right - left) > 0.3 ? 60 : (end - start) / (right - left) > 0.14 ? 30 : 15;

@@ -11,6 +11,8 @@ const OVERLAP_S = 3;
 
 export const siteName = (site) => (site === "witness" ? "the witness" : `site ${site.toUpperCase()}`);
 
+export const isInReserve = (space) => Boolean(space) && space.free_bytes < space.reserve_bytes;
+
 export class Cluster {
   /** The views of the nodes that answered the last request, by name. */
   views = new Map();
@@ -70,6 +72,15 @@ export class Cluster {
 
   get status() {
     return this.view?.status;
+  }
+
+  /** The viewpoint's warnings, and the other nodes' on anything else, as `meridian status` merges them. */
+  get warnings() {
+    const known = [...this.status.warnings];
+    const isNews = (it) =>
+      it.topic !== "standby" && !known.some(({ topic, about }) => topic === it.topic && about === it.about);
+    for (const { status } of this.views.values()) known.push(...status.warnings.filter(isNews));
+    return known;
   }
 
   /** In Unix seconds, by the viewpoint's clock and not the browser's. */

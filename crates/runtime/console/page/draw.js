@@ -56,3 +56,8 @@ export function duration(ms) {
 
 /** Takes Unix milliseconds, or a time as the API writes it. */
 export const moment = (time) => `${day(time)} ${clock(time)}`;
+
+export function age(ms) {
+  const [unit, unitMs] = ms < 3_600_000 ? ["minute", 60_000] : ms < 172_800_000 ? ["hour", 3_600_000] : ["day", 86_400_000];
+  return new Intl.RelativeTimeFormat("en").format(-Math.floor(Math.max(ms, 0) / unitMs), unit);
+}

@@ -38,11 +38,18 @@ let statement = null;
 
 const noNode = () => note("No node answers.", "bad");
 
-export async function lookUp(what, node) {
-  const [turn, isAccount] = [++lookups, /^\d+$/.test(what)];
-  byId("lookup").elements.what.value = what;
-  byId("statement-panel").hidden = true;
+/** An answer must not stay under another question. */
+export function forgetLookup() {
+  lookups += 1;
   statement = null;
+  byId("statement-panel").hidden = true;
+  show("found");
+}
+
+export async function lookUp(what, node) {
+  forgetLookup();
+  const [turn, isAccount] = [lookups, /^\d+$/.test(what)];
+  byId("lookup").elements.what.value = what;
   const member = /^member\s*(\d+)$/i.exec(what)?.[1];
   if (!member && !/^[\w-]+$/.test(what))
     return show("found", note("That is neither a transfer's ID, an account's number nor a member.", "bad"));
@@ -134,10 +141,12 @@ function ofAccount({ member, balance, held, overdraft_limit, available, status }
 }
 
 /** `state` and not `outcome` says how a hold has ended. */
-function ofTransfer({ state, reason, amount, debit, credit, linked, returned, reference, expires, steps }) {
+function ofTransfer({ id, time, state, reason, amount, debit, credit, linked, returned, reference, expires, steps }) {
   const leg = (it, index) => [`Linked leg ${index + 1}`, [money(it.amount), " to ", account(it.credit)]];
   return [
     facts({
+      Transfer: id,
+      Time: `${moment(time)} UTC`,
       Outcome: badge(reason ? `${state}: ${reason}` : state, state === "settled" ? "good" : "warn"),
       Amount: html("b", {}, money(amount)),
       Debit: account(debit),
@@ -151,7 +160,7 @@ function ofTransfer({ state, reason, amount, debit, credit, linked, returned, re
   ];
 }
 
-function ofStep({ kind, amount, outcome, reason, code, time }) {
-  const result = phrases(outcome, reason?.replaceAll("_", " "), code && `code ${code}`);
+function ofStep({ kind, amount, outcome, reason, code, time, return_id }) {
+  const result = phrases(outcome, reason?.replaceAll("_", " "), code && `code ${code}`, return_id && `ID ${return_id}`);
   return html("li", { title: time }, `${sentence(kind)} of ${money(amount)}: ${result}`);
 }

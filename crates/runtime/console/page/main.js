@@ -7,7 +7,7 @@ import { chooseCutoff, showBooks } from "./books.js";
 import { followPointer, showCharts } from "./charts.js";
 import { Cluster, siteName } from "./cluster.js";
 import { byId, clock, html, sentence, show } from "./draw.js";
-import { lookUp, showHottest, showStatement } from "./ledger.js";
+import { forgetLookup, lookUp, showHottest, showStatement } from "./ledger.js";
 import { showCluster, showVerdict } from "./map.js";
 import { showApprovals, showAuditLog, showDisks, showDuties } from "./oversight.js";
 import { request } from "./request.js";
@@ -155,6 +155,7 @@ byId("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
   lookUp(event.target.elements.what.value.trim(), viewpoint());
 });
+byId("lookup").addEventListener("input", forgetLookup);
 byId("viewpoint").addEventListener("change", ({ target }) => {
   cluster.chosen = target.value;
 });

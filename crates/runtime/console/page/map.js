@@ -1,11 +1,11 @@
 // Draws the cluster's state: a summary in words, the sites and the links between them, and the leaders.
 
-import { siteName } from "./cluster.js";
+import { isInReserve, siteName } from "./cluster.js";
 import { byId, count, duration, html, sentence, show, svg } from "./draw.js";
 
 const OTHER = { a: "b", b: "a" };
 
-export function showVerdict({ tone, mode, title, text, awaited = [] }) {
+export function showVerdict({ tone, mode, title, text, awaited = [], warnings = [] }) {
   byId("verdict").dataset.tone = tone;
   document.title = `${title} · Meridian`;
   show(
@@ -16,26 +16,30 @@ export function showVerdict({ tone, mode, title, text, awaited = [] }) {
       html("h1", {}, mode && html("span", { class: "badge" }, mode), title),
       html("p", {}, text),
     ),
-    awaited.length > 0 &&
-      html(
-        "div",
-        { class: "awaited" },
-        html("h2", {}, "Waiting for"),
-        html(
-          "ul",
-          {},
-          awaited.map((it) => html("li", {}, it)),
-        ),
-      ),
+    notices("Waiting for", awaited),
+    notices("Warnings", warnings),
   );
 }
 
+const notices = (heading, lines) =>
+  lines.length > 0 &&
+  html(
+    "div",
+    { class: "awaited" },
+    html("h2", {}, heading),
+    html(
+      "ul",
+      {},
+      lines.map((it) => html("li", {}, it)),
+    ),
+  );
+
 export function showCluster(cluster) {
-  showVerdict({
-    mode: cluster.status.mode,
-    awaited: cluster.status.waiting_for,
-    ...verdict(cluster, cluster.status),
-  });
+  const { mode, waiting_for: awaited } = cluster.status;
+  const warnings = cluster.warnings.map((it) => it.text);
+  const { tone, ...words } = verdict(cluster, cluster.status);
+  const isUneasy = tone === "good" && awaited.length + warnings.length > 0;
+  showVerdict({ mode, awaited, warnings, tone: isUneasy ? "warn" : tone, ...words });
   show("map", site(cluster, "a"), middle(cluster), site(cluster, "b"));
   show(
     "partitions",
@@ -69,12 +73,20 @@ function verdict(cluster, { mode, grant, protection, evicted, slow_site, seen_by
     const text = `${why} New transfers are saved in ${holder} ${where}.`;
     return { tone: "warn", title: sentence(`${holder} serves alone`), text };
   }
+  if (mode === "recovering" && !reaches(nodes, "witness")) {
+    const text = sentence(`${holder} serves, and keeps the grant until the witness is back.`);
+    return { tone: "warn", title: "The ledger waits for the witness", text };
+  }
   if (mode === "recovering") {
     const text = sentence(`${holder} holds the grant, and serves the members meanwhile.`);
     return { tone: "busy", title: sentence(`${other} is catching up`), text };
   }
   const here = cluster.siteOf(seen_by);
-  const whole = cluster.statusesOf(here).every((status) => status.mode === "unavailable");
+  const whole = refuses(cluster, here);
+  if (!cluster.chosen && refuses(cluster, "a") && refuses(cluster, "b")) {
+    const text = `${sentence(siteName(here))}: ${whyRefusing(cluster, here, cluster.status)}`;
+    return { tone: "bad", title: "No site serves", text };
+  }
   if (here === "witness") {
     const title = cluster.status.partitions.some((it) => it.leader) ? "Some accounts cannot be served" : "No site serves";
     return { tone: "bad", title, text: `That is the witness's view. ${whyRefusing(cluster, here, cluster.status)}` };
@@ -86,28 +98,43 @@ function verdict(cluster, { mode, grant, protection, evicted, slow_site, seen_by
   };
 }
 
+const reaches = (nodes, site) => nodes.some((node) => node.site === site && node.up);
+
+function refuses(cluster, site) {
+  const own = cluster.statusesOf(site);
+  return own.length > 0 && own.every((status) => status.mode === "unavailable");
+}
+
 function whyRefusing(cluster, here, { grant, nodes, partitions }) {
-  if (grant && grant !== here && !nodes.some((node) => node.site === grant && node.up)) {
+  if (grant && grant !== here && !reaches(nodes, grant)) {
     return `It cannot reach ${siteName(grant)}, which holds the grant, so any balance here could be out of date.`;
+  }
+  if (here in OTHER && !reaches(nodes, OTHER[here]) && !reaches(nodes, "witness")) {
+    return `It reaches neither ${siteName(OTHER[here])} nor the witness. Bring either back, or repair its link.`;
   }
   const leaderless = partitions.filter((it) => !it.leader).length;
   if (!leaderless) return "Its leaders cannot serve yet.";
   return `It cannot reach a leader for ${leaderless} of ${partitions.length} partitions.`;
 }
 
+function siteState(cluster, name) {
+  const [nodes, { grant, evicted, out_of_space }] = [cluster.nodesOf(name), cluster.status];
+  const dead = nodes.filter((node) => !cluster.isAlive(node.name)).length;
+  if (refuses(cluster, name)) return ["bad", "refusing"];
+  if (dead === nodes.length) return ["bad", "no contact"];
+  if (!cluster.statusesOf(name).length && !reaches(nodes, name)) return ["warn", "unreachable"];
+  if (grant === OTHER[name]) {
+    if (evicted === name) return ["warn", "evicted"];
+    if (dead > 0) return ["warn", `lacks ${dead} of ${nodes.length} machines`];
+    return reaches(cluster.roster, "witness") ? ["busy", "catching up"] : ["warn", "waits for the witness"];
+  }
+  if (nodes.every((node) => node.drain_state === "drained")) return ["warn", "drained"];
+  if (!out_of_space) return ["good", "serving"];
+  return nodes.some((node) => isInReserve(node.disk_space)) ? ["bad", "out of space"] : ["warn", "reads only"];
+}
+
 function site(cluster, name) {
-  const [nodes, own] = [cluster.nodesOf(name), cluster.statusesOf(name)];
-  const refuses = own.length > 0 && own.every((status) => status.mode === "unavailable");
-  const [tone, state] = refuses
-    ? ["bad", "refusing"]
-    : !nodes.some((node) => cluster.isAlive(node.name))
-      ? ["bad", "no contact"]
-      : !own.length && !nodes.some((node) => node.up)
-        ? ["warn", "unreachable"]
-        : cluster.status.grant === OTHER[name]
-          ? cluster.status.evicted === name ? ["warn", "evicted"] : ["busy", "catching up"]
-          : nodes.every((node) => node.drain_state === "drained") ? ["warn", "drained"]
-          : cluster.status.out_of_space ? ["bad", "out of space"] : ["good", "serving"];
+  const [nodes, [tone, state]] = [cluster.nodesOf(name), siteState(cluster, name)];
   return html(
     "article",
     { class: "panel site", "data-site": name, "data-tone": tone },
@@ -124,18 +151,13 @@ function site(cluster, name) {
       { class: nodes.length > 4 ? "nodes many" : "nodes" },
       nodes.map((node) => machine(cluster, node)),
     ),
-    refuses && html("p", { class: "why" }, whyRefusing(cluster, name, own[0])),
+    refuses(cluster, name) && html("p", { class: "why" }, whyRefusing(cluster, name, cluster.statusesOf(name)[0])),
   );
 }
 
-/** The same notice as the alert MeridianDiskSpaceLow gives. */
-const SPACE_NOTICE_DAYS = 28;
-
-function spaceNotice(space) {
-  if (!space) return false;
-  if (space.free_bytes < space.reserve_bytes) return "disk full";
-  const days = Math.floor((space.seconds_left ?? Infinity) / 86400);
-  return days < SPACE_NOTICE_DAYS && `disk full within ${days + 1} d`;
+function spaceNotice(cluster, { name, disk_space }) {
+  const isWarned = cluster.warnings.some(({ topic, about }) => topic === "disk_space" && about === name);
+  return isWarned && (isInReserve(disk_space) ? "disk full" : "disk filling");
 }
 
 function machine(cluster, node) {
@@ -145,7 +167,7 @@ function machine(cluster, node) {
   const caughtUp = node.missing_history_bytes ? "copying old history" : "caught up";
   const lag = node.ready ? caughtUp : knowsLag && `${count(node.entries_behind)} entries behind`;
   const sync = node.disk_sync_us != null && `sync ${duration(node.disk_sync_us / 1000)}`;
-  const details = [lag, sync, spaceNotice(node.disk_space)].filter(Boolean).join(" · ");
+  const details = [lag, sync, spaceNotice(cluster, node)].filter(Boolean).join(" · ");
   return html(
     "li",
     { "data-tone": tone, title: [state, details, node.release && `release ${node.release}`, cluster.silent[node.name]].filter(Boolean).join("\n") },
@@ -164,8 +186,7 @@ function condition(cluster, { name, site, up, ready, drain_state, sidelined, cat
     const left = catch_up.seconds_left == null ? "" : `, ${catch_up.seconds_left} s left`;
     return ["busy", `copying: ${catch_up.percent}%${left}`];
   }
-  const refuses = site !== "witness" && cluster.views.get(name)?.status.mode === "unavailable";
-  if (refuses) return ["bad", "refusing"];
+  if (site !== "witness" && cluster.views.get(name)?.status.mode === "unavailable") return ["bad", "refusing"];
   if (!ready && site !== "witness")
     return mode === "unavailable" ? ["warn", "waiting"] : ["busy", "catching up"];
   if (!ready && mode !== "unavailable") return ["warn", "not ready"];

@@ -1,6 +1,7 @@
 // The console's panels about the operators' work: the audit log, proposals, the last backup and disk space.
 
-import { count, html, moment, show } from "./draw.js";
+import { isInReserve } from "./cluster.js";
+import { age, count, html, moment, show } from "./draw.js";
 import { badge, cannotSay, facts, note, table } from "./parts.js";
 import { request } from "./request.js";
 
@@ -34,7 +35,7 @@ export async function showAuditLog(node, duties) {
 }
 
 /** An approval stays open when it is used, so only the audit log shows that: how often, up to entry `through`. */
-const uses = { counts: new Map(), through: 0 };
+const uses = { counts: new Map(), refusals: new Map(), through: 0 };
 
 /** Returns the failure, if the log could not be read to its end. A proposal has the number of its own entry. */
 async function countUses(oldest, node) {
@@ -43,8 +44,10 @@ async function countUses(oldest, node) {
     const { ok, body } = await request(`/v1/audit?after=${uses.through}`, { node });
     if (!ok) return body;
     if (!body.entries.length) return null;
-    for (const { proposal, approved_by } of body.entries)
-      if (approved_by) uses.counts.set(proposal, (uses.counts.get(proposal) ?? 0) + 1);
+    for (const { proposal, outcome } of body.entries.filter((it) => it.approved_by)) {
+      const tally = ["refused", "declined"].includes(outcome) ? uses.refusals : uses.counts;
+      tally.set(proposal, (tally.get(proposal) ?? 0) + 1);
+    }
     uses.through = Number(body.next);
   }
 }
@@ -71,9 +74,14 @@ export async function showApprovals(node) {
 const STAGES = [
   ["awaits approval", "warn"],
   ["approved", "busy"],
+  ["refused", "bad"],
   ["used", "quiet"],
 ];
-const stageOf = ({ proposal, approved_by }) => (!approved_by ? 0 : uses.counts.has(proposal) ? 2 : 1);
+
+function stageOf({ proposal, approved_by }) {
+  if (!approved_by) return 0;
+  return uses.refusals.has(proposal) ? 2 : uses.counts.has(proposal) ? 3 : 1;
+}
 
 function ofProposal(it) {
   const { proposal, proposed_by, approved_by, acts, count: total, expires } = it;
@@ -84,7 +92,8 @@ function ofProposal(it) {
     badge(...STAGES[stageOf(it)]),
     acts.map((act) => html("p", { class: "words" }, act)),
     total > acts.length && note(`It has ${count(total)} acts in all.`, "warn"),
-    approved_by && note(`Approved by ${approved_by}. Acts under it in the audit log: ${count(uses.counts.get(proposal) ?? 0)}.`),
+    approved_by && note(`Approved by ${approved_by}. Acts done under it: ${count(uses.counts.get(proposal) ?? 0)}.`),
+    uses.refusals.has(proposal) && note(`Acts that the ledger refused: ${count(uses.refusals.get(proposal))}.`, "warn"),
     note(`It expires at ${moment(expires)} UTC.`),
   );
 }
@@ -103,7 +112,7 @@ export function showDuties({ duties, now_ms, status }) {
   const failed = (hasFailed) => hasFailed && [badge("not sound", "bad"), " "];
   const last = (atMs, hours) => {
     if (atMs === 0) return badge("none in the last month", "warn");
-    return [now_ms - atMs > hours * HOUR_MS && [badge("overdue", "warn"), " "], moment(atMs)];
+    return [now_ms - atMs > hours * HOUR_MS && [badge("overdue", "warn"), " "], `${moment(atMs)}, ${age(now_ms - atMs)}`];
   };
   show(
     "duties",
@@ -119,9 +128,9 @@ export function showDuties({ duties, now_ms, status }) {
 
 export function showDisks(nodes) {
   const gigabytes = (bytes) => `${(bytes / 1e9).toLocaleString("en-US", { maximumFractionDigits: 1 })} GB`;
-  const lasts = ({ free_bytes, reserve_bytes, seconds_left }) => {
-    if (free_bytes < reserve_bytes) return badge("in its reserve", "bad");
-    return seconds_left == null ? "–" : count(Math.floor(seconds_left / 86_400));
+  const lasts = (space) => {
+    if (isInReserve(space)) return badge("in its reserve", "bad");
+    return space.seconds_left == null ? "–" : count(Math.floor(space.seconds_left / 86_400));
   };
   const row = ({ name, disk_space: it }) =>
     it

@@ -198,6 +198,7 @@ impl GatewayLoop {
                 status.recoveries.clone_from(&self.peers.0.gossip.recoveries);
                 self.standby.add_to(&mut status, &self.peers.0.gossip.policy());
                 self.superseded.iter().for_each(|it| it.add_to(&mut status));
+                status.judge();
                 Reply::Status(status).into()
             }
             it if self.superseded.is_some() || self.is_closed && !matches!(it, Reply::Noted) => {

@@ -38,6 +38,17 @@ pub struct Certificate {
 }
 
 impl Certificate {
+    /// For the node that has this certificate.
+    pub fn expiry_warning(&self, node: &str) -> Option<service::Warning> {
+        (self.expires < OffsetDateTime::now_utc() + crate::EXPIRY_NOTICE).then(|| {
+            let text = format!(
+                "the certificate of {node} expires on {}, which shuts it out; run `meridian certs rotate --node {node}`",
+                self.expires.date()
+            );
+            service::Warning::new(service::Topic::Certificate, node, text)
+        })
+    }
+
     /// Returns the certificate that the other end of the connection presented. It is authenticated
     /// only after the handshake has finished.
     pub fn of_peer(connection: &CommonState) -> Option<Self> {

@@ -120,6 +120,7 @@ mod tests {
                 lost_ledger: None,
                 unconfirmed: Default::default(),
                 holds: Default::default(),
+                warnings: Vec::new(),
                 rules: None,
                 waiting_for: vec![],
                 nodes,

@@ -30,11 +30,16 @@ pub(super) async fn views(
 ) -> Result<Json<ConsoleViews>, ErrorResponse> {
     let since =
         uri.query().and_then(|query| query.strip_prefix("since=")?.parse().ok()).unwrap_or(0);
-    let view = telemetry::recent(status(session.clone()).await?, since);
+    let mut status = status(session.clone()).await?;
+    let certificate = operator.backend.certificate();
+    status.warnings.extend(certificate.and_then(|it| it.expiry_warning(&status.seen_by)));
     if !operator.may_watch() {
-        return Ok(Json(ConsoleViews { views: vec![sorted(view.without_accounts())] }));
+        let view = telemetry::recent(status, since).without_accounts();
+        return Ok(Json(ConsoleViews { views: vec![sorted(view)] }));
     }
-    let mut view = sorted(view);
-    view["duties"] = sorted(shared.duties.latest(&session).filter(|it| it.is_complete()));
+    let duties = shared.duties.latest(&session);
+    status.warnings.extend(duties.iter().flat_map(|it| it.warnings()));
+    let mut view = sorted(telemetry::recent(status, since));
+    view["duties"] = sorted(duties.filter(|it| it.is_complete()));
     Ok(Json(ConsoleViews { views: vec![view] }))
 }

@@ -367,6 +367,7 @@ impl State {
             unconfirmed: Default::default(),
             standby: None,
             holds: Default::default(),
+            warnings: Vec::new(),
             rules: None,
             nodes: vec![NodeStatus { name, site, up: true, ready: true, ..NodeStatus::default() }],
             partitions: Vec::new(),
