@@ -6,7 +6,8 @@
 //! ```
 
 use model::{
-    AdminAction, Change, Cutoff, CutoffNumber, Invalid, MemberId, Position, Refusal, TransferId,
+    AdminAction, Cap, Change, Cutoff, CutoffNumber, Invalid, MemberId, Position, Refusal,
+    TransferId,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -43,6 +44,10 @@ enum Asked {
     Fund { id: Uuid, account: Number, amount: Number },
     Suspend { id: Uuid, member: MemberId },
     Reinstate { id: Uuid, member: MemberId },
+    StopDebits { id: Uuid, member: MemberId },
+    ResumeDebits { id: Uuid, member: MemberId },
+    SetCap { id: Uuid, member: MemberId, cap: Number, warn_below: Number },
+    ClearCap { id: Uuid, member: MemberId },
     Cutoff { id: Uuid },
     Fetch { cutoff: Option<Number> },
 }
@@ -126,13 +131,14 @@ impl From<AdminRequest> for Asked {
             Change::Fund(_, amount) => Self::Fund { id, account, amount: Number(amount.get()) },
             Change::Suspend(member) => Self::Suspend { id, member },
             Change::Reinstate(member) => Self::Reinstate { id, member },
-            Change::Withdraw(..)
-            | Change::SetQuota(..)
-            | Change::SetTwoPerson(_)
-            | Change::StopDebits(_)
-            | Change::ResumeDebits(_)
-            | Change::SetCap(..)
-            | Change::ClearCap(_) => {
+            Change::StopDebits(member) => Self::StopDebits { id, member },
+            Change::ResumeDebits(member) => Self::ResumeDebits { id, member },
+            Change::SetCap(member, Cap { limit, warn_below }) => {
+                let [cap, warn_below] = [limit, warn_below].map(|it| Number(it.get()));
+                Self::SetCap { id, member, cap, warn_below }
+            }
+            Change::ClearCap(member) => Self::ClearCap { id, member },
+            Change::Withdraw(..) | Change::SetQuota(..) | Change::SetTwoPerson(_) => {
                 unreachable!("the API has no call to {change}")
             }
         }
@@ -161,6 +167,13 @@ impl TryFrom<Asked> for AdminRequest {
             }
             Asked::Suspend { id, member } => (id, Change::Suspend(member)),
             Asked::Reinstate { id, member } => (id, Change::Reinstate(member)),
+            Asked::StopDebits { id, member } => (id, Change::StopDebits(member)),
+            Asked::ResumeDebits { id, member } => (id, Change::ResumeDebits(member)),
+            Asked::SetCap { id, member, cap, warn_below } => {
+                let cap = Cap { limit: cap.0.try_into()?, warn_below: warn_below.0.try_into()? };
+                (id, Change::SetCap(member, cap))
+            }
+            Asked::ClearCap { id, member } => (id, Change::ClearCap(member)),
         };
         Ok(Self::Operation(TransferId(id.as_u128()), AdminAction::Change(change)))
     }

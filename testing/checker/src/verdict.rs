@@ -23,6 +23,8 @@ pub enum Promise {
     P11,
     P12,
     P13,
+    P14,
+    P15,
     /// A refusal's reason is true, and only an account's owner may debit or read it.
     Answers,
     /// A change takes effect once, in order with the transfers around it, or is refused for a true
@@ -37,7 +39,7 @@ pub enum Promise {
 }
 
 impl Promise {
-    const ALL: [Self; 18] = [
+    const ALL: [Self; 20] = [
         Self::P2,
         Self::P3,
         Self::P4,
@@ -49,6 +51,8 @@ impl Promise {
         Self::P11,
         Self::P12,
         Self::P13,
+        Self::P14,
+        Self::P15,
         Self::Answers,
         Self::Changes,
         Self::Cutoffs,
@@ -75,6 +79,8 @@ impl Promise {
             Self::P11 => "P11 returns apply once, and within what was settled",
             Self::P12 => "P12 linked legs settle together or not at all",
             Self::P13 => "P13 nothing succeeds at or after its deadline",
+            Self::P14 => "P14 a cap is not passed, and declines only if it must",
+            Self::P15 => "P15 a stop declines its member's debits, and no other",
             Self::Answers => "refusals are true, and only owners debit or read",
             Self::Changes => "an operator's change applies once, and in order",
             Self::Cutoffs => "a cut-off is one instant, and adds up to zero",
@@ -162,6 +168,10 @@ pub struct Coverage {
     pub linked: u64,
     /// Payments that had a deadline.
     pub deadlines: u64,
+    /// Payments to other members, and holds, whose payers certainly had a cap.
+    pub debits_under_caps: u64,
+    pub declined_for_cap: u64,
+    pub declined_for_stop: u64,
 }
 
 impl Coverage {
@@ -198,6 +208,11 @@ impl Coverage {
             Promise::P11 => format!("{} returns settled", self.returns),
             Promise::P12 => format!("{} linked payments settled", self.linked),
             Promise::P13 => format!("{} payments with a deadline", self.deadlines),
+            Promise::P14 => format!(
+                "{} debits under a cap, {} declined for it",
+                self.debits_under_caps, self.declined_for_cap
+            ),
+            Promise::P15 => format!("{} declines for a stop", self.declined_for_stop),
             Promise::Answers => {
                 format!(
                     "{} other declines, {} forbidden",
@@ -241,6 +256,8 @@ impl Coverage {
             Promise::P11 => self.returns,
             Promise::P12 => self.linked,
             Promise::P13 => self.deadlines,
+            Promise::P14 => self.debits_under_caps,
+            Promise::P15 => self.declined_for_stop,
             Promise::Answers => self.attempts - self.inconclusive,
             Promise::Changes => self.changes,
             Promise::Cutoffs => self.cutoffs,
@@ -282,6 +299,8 @@ impl fmt::Display for Verdict {
                 Some(_) => "BROKEN",
                 None if self.checked.exercises(promise) => "kept",
                 None if promise.is_of_payments() && self.checked.steps == 0 => continue,
+                None if promise == Promise::P14 && self.checked.declined_for_cap == 0 => continue,
+                None if promise == Promise::P15 => continue,
                 None => "untested",
             };
             writeln!(

@@ -10,6 +10,7 @@ use replication::NodeId;
 use service::{Call, Caller, Chain, Reply, RetryReason};
 use uuid::Uuid;
 
+use crate::cap_workload::CapWorkload;
 use crate::clock::ms;
 use crate::coverage::Seen;
 use crate::failure::check;
@@ -31,6 +32,7 @@ const PENDING_MAX: usize = 24;
 pub struct Clients {
     pub workload: Workload,
     pub payments: Option<PaymentWorkload>,
+    pub caps: Option<CapWorkload>,
     pub listings: Listings,
     /// The newest ledger from which the clients have had an answer.
     pub ledger: Uuid,
@@ -76,6 +78,7 @@ impl Clients {
         Self {
             workload: Workload::new(setup.placement, rng),
             payments: None,
+            caps: None,
             listings: Listings::default(),
             ledger: FIRST_LEDGER,
             calls: Vec::new(),
@@ -206,6 +209,9 @@ impl World<'_> {
 
     /// Makes several requests in the same instant, so that they contend.
     pub fn request(&mut self, count: usize) {
+        if self.clients.pending.len() < PENDING_MAX {
+            self.sometimes_change_a_cap();
+        }
         for _ in 0..count.min((2 * PENDING_MAX / 3).saturating_sub(self.clients.pending.len())) {
             let Some((caller, call)) = self.next_payment() else { break };
             self.clients.send_until_answered(self.now, caller, call);
@@ -392,8 +398,8 @@ fn seen(reply: &Reply) -> impl Iterator<Item = Seen> {
             DeclineReason::AccountBlocked => Some(Seen::DeclinedForBlock),
             DeclineReason::AccountClosed => Some(Seen::DeclinedForClosure),
             DeclineReason::DeadlinePassed | DeclineReason::TooManyHolds => None,
-            DeclineReason::DebitsStopped => None,
-            DeclineReason::CapExceeded => None,
+            DeclineReason::DebitsStopped => Some(Seen::DeclinedForStop),
+            DeclineReason::CapExceeded => Some(Seen::DeclinedForCap),
         },
         Reply::Changed { replayed: true, .. } => Some(Seen::ChangeReplayed),
         Reply::Changed { refusal: None, .. } => Some(Seen::Changed),

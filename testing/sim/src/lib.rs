@@ -20,6 +20,7 @@
 //! | `run`, `soak`, `failure`, `coverage`, `trace` | Running one seed or many, and reporting |
 
 mod admin_workload;
+mod cap_workload;
 mod clients;
 mod clock;
 mod corruption;

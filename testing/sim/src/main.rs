@@ -89,6 +89,11 @@ struct Args {
     /// Have the clients make payments in every random run, and not only in about a third
     #[arg(long, conflicts_with = "script")]
     payments: bool,
+    // This tests the net debit caps under random faults. It is off so that the other runs show what a ledger without caps
+    // does. Use it after a change to the passes. See journal/decisions/1450-the-net-debit-cap.md.
+    /// Have an operator cap the members and stop their debits, in runs that all have payments
+    #[arg(long, conflicts_with = "script")]
+    caps: bool,
     /// How many runs to do at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -151,6 +156,7 @@ fn run(args: &Args) -> Report {
         script,
         production_roles: args.production_roles,
         payments: args.payments,
+        caps: args.caps,
         bare_majorities: args.bare_majorities,
         unwitnessed: args.unwitnessed,
         wide_quorums: args.wide_quorums,

@@ -39,6 +39,8 @@ pub enum Purpose {
     Requests,
     /// The calls of payments that go with them, in a run that has payments.
     Payments,
+    /// The caps and the stops of debits, in a run that has them.
+    Caps,
     /// The lookups, feed pages and statements that are asked for beside them.
     Reads,
     /// Which live feed is followed, and at which node.

@@ -41,6 +41,8 @@ pub struct Plan {
     pub production_roles: bool,
     /// Whether every random run has clients who make payments. Otherwise about a third have.
     pub payments: bool,
+    /// Whether an operator caps the members of a random run, and stops their debits. It then has payments too.
+    pub caps: bool,
 }
 
 #[derive(Debug, Eq, PartialEq)]
@@ -106,9 +108,12 @@ impl Plan {
                     }
                     world.begin();
                     world.upgrade();
-                    if self.payments || seed % 11 < 4 {
+                    if self.payments || self.caps || seed % 11 < 4 {
                         world.begin_payments();
                         world.clients.payments.iter_mut().for_each(|it| it.mixes_payers = true);
+                    }
+                    if self.caps {
+                        world.begin_caps();
                     }
                     if seed % 23 < 8 {
                         world.follow_any_feed_live();
@@ -146,11 +151,12 @@ impl Plan {
         let machines = self.machines.iter().map(|machines| format!(" --machines {machines}"));
         let roles = if self.production_roles { " --production-roles" } else { "" };
         let payments = if self.payments { " --payments" } else { "" };
+        let caps = if self.caps { " --caps" } else { "" };
         let bare = if self.bare_majorities { " --bare-majorities" } else { "" };
         let unwitnessed = if self.unwitnessed { " --unwitnessed" } else { "" };
         let wide = if self.wide_quorums { " --wide-quorums" } else { "" };
         format!(
-            "meridian-sim --seed {seed}{}{bare}{unwitnessed}{wide}{roles}{payments}",
+            "meridian-sim --seed {seed}{}{bare}{unwitnessed}{wide}{roles}{payments}{caps}",
             script.chain(removed).chain(machines).collect::<String>()
         )
     }

@@ -7,6 +7,7 @@ use model::{
 };
 
 use super::admin::ChangeOutcome;
+use super::caps::Caps;
 use super::changes;
 use super::cutoffs::Gains;
 use super::reads::{self, Read};
@@ -32,6 +33,7 @@ pub(super) struct Accounts {
     pub reservations_from: Time,
     shards: Shards<AccountShard>,
     pub settings: AccountSettings,
+    pub caps: Caps,
     /// The sum of the acknowledged fundings.
     funded: i128,
 }
@@ -110,6 +112,7 @@ impl Accounts {
         let ChangeOutcome { change, span, refusal } = change_outcome;
         if refusal.is_none() {
             self.settings.enter(&change_outcome);
+            self.caps.enter_change(&change_outcome);
         }
         if let (Change::Fund(account, amount), None) = (change, refusal) {
             let change = amount.get().cast_signed();
@@ -123,6 +126,18 @@ impl Accounts {
         }
         if let Some(account) = change.account() {
             self.of(account).change_outcomes.push(change_outcome);
+        }
+    }
+
+    /// Call it once every change has been entered.
+    pub fn enter_fundings_as_cover(&mut self) {
+        let has_caps = !self.caps.is_empty();
+        for shard in self.shards.iter().filter(|_| has_caps) {
+            for it in shard.change_outcomes.iter().filter(|it| it.refusal.is_none()) {
+                let Change::Fund(account, amount) = it.change else { continue };
+                let opening = shard.openings.iter().find(|it| it.account == account);
+                self.caps.enter((account, opening.map(|it| it.member)), amount.signed(), it.span);
+            }
         }
     }
 

@@ -11,6 +11,7 @@ use model::{AccountId, AccountStatus, DeclineReason, MemberId, Outcome, Timestam
 use service::Caller;
 
 use super::accounts::Accounts;
+use super::caps::Debit;
 use super::settings::Span;
 use crate::{Answer, Promise, Request, Site, Time, Verdict};
 
@@ -68,6 +69,20 @@ impl Submission {
     pub fn is_entitled(&self) -> bool {
         self.debit_owner
             .map_or(self.caller == Caller::Operator, |owner| self.caller.acts_for(owner))
+    }
+
+    fn debit(&self, span: Span) -> Debit {
+        let Transfer { id, debit, amount, .. } = self.transfer;
+        let outgoing = if self.debit_owner == self.credit_owner { 0 } else { amount.signed() };
+        Debit { id, payer: (debit, self.debit_owner), outgoing, span }
+    }
+
+    /// Records that it settled. If the span ends at `Time::NEVER`, it only may have.
+    fn enter(&self, span: Span, accounts: &mut Accounts, verdict: &mut Verdict) {
+        let debit = self.debit(span);
+        accounts.enter(self.transfer, span.from, span.to);
+        accounts.caps.enter_success(debit, verdict);
+        accounts.caps.enter((self.transfer.credit, self.credit_owner), debit.outgoing, span);
     }
 
     fn has_both_accounts(&self) -> bool {
@@ -164,7 +179,7 @@ fn judge_outcome(
     accounts: &mut Accounts,
     verdict: &mut Verdict,
 ) {
-    let Submission { transfer, answered, .. } = *first;
+    let (transfer, span) = (first.transfer, Span { from: sent, to: first.answered });
     let Outcome::Declined(reason) = outcome else {
         verdict.checked.settled += 1;
         if !first.has_both_accounts() {
@@ -173,15 +188,16 @@ fn judge_outcome(
                 format_args!("{first}, but one of its accounts does not exist"),
             );
         }
-        return accounts.enter(transfer, sent, answered);
+        return first.enter(span, accounts, verdict);
     };
     verdict.checked.declined += 1;
     verdict.checked.declined_for_funds += u64::from(reason == DeclineReason::InsufficientFunds);
     verdict.checked.declined_for_status +=
         u64::from(matches!(reason, DeclineReason::AccountBlocked | DeclineReason::AccountClosed));
-    let span = Span { from: sent, to: answered };
     let sides = [(transfer.debit, first.debit_owner), (transfer.credit, first.credit_owner)];
-    if !enter_decline(reason, transfer, &sides, span, accounts) {
+    if !accounts.caps.enter_decline(first.debit(span), reason, verdict)
+        && !enter_decline(reason, transfer, &sides, span, accounts)
+    {
         verdict
             .report(Promise::Answers, format_args!("{first}, which is not true of its accounts"));
     }
@@ -229,10 +245,9 @@ fn judge_undecided(same_id: &[Submission], accounts: &mut Accounts, verdict: &mu
         .iter()
         .filter(|submission| submission.sent <= decided_by && submission.is_entitled())
         .filter(|submission| ruled_out.binary_search(&submission.transfer).is_err())
-        .map(|submission| (submission.transfer, submission.sent, submission.has_both_accounts()))
         .collect();
-    candidates.sort_unstable();
-    candidates.dedup_by_key(|(transfer, ..)| *transfer);
+    candidates.sort_unstable_by_key(|submission| (submission.transfer, submission.sent));
+    candidates.dedup_by_key(|submission| submission.transfer);
 
     if let (Some(conflict), []) = (first_conflict, &*candidates) {
         verdict.report(
@@ -241,10 +256,8 @@ fn judge_undecided(same_id: &[Submission], accounts: &mut Accounts, verdict: &mu
         );
     }
     verdict.checked.unresolved += u64::from(!candidates.is_empty());
-    for (transfer, sent, has_both_accounts) in candidates {
-        if has_both_accounts {
-            accounts.enter(transfer, sent, Time::NEVER);
-        }
+    for submission in candidates.into_iter().filter(|it| it.has_both_accounts()) {
+        submission.enter(Span { from: submission.sent, to: Time::NEVER }, accounts, verdict);
     }
 }
 

@@ -14,6 +14,7 @@
 mod accounts;
 mod admin;
 mod approvals;
+mod caps;
 mod changes;
 mod cutoffs;
 mod cuts;
@@ -111,6 +112,7 @@ impl Checker {
         admin::judge(&admin_attempts, &fundings, &mut cutoffs, &mut verdict)
             .into_iter()
             .for_each(|it| accounts.enter_change(it));
+        accounts.enter_fundings_as_cover();
         unapproved.iter().for_each(|attempt| attempt.judge(&accounts.settings, &mut verdict));
         admin_attempts.iter().for_each(|attempt| cutoffs.judge_fetch(attempt, &mut verdict));
         let mut gains = cutoffs.into_gains(is_whole_ledger, &mut verdict);
@@ -134,6 +136,7 @@ impl Checker {
         judge.judge_expiries(&times, &mut verdict);
         times.judge_order(&mut verdict);
         cuts.judge(&mut verdict);
+        std::mem::take(&mut accounts.caps).judge(is_whole_ledger, &mut verdict);
         accounts.judge(&mut gains, &mut verdict);
         gains.judge(&feed_sums, &mut verdict);
         verdict

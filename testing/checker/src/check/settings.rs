@@ -53,6 +53,7 @@ impl AccountSettings {
                 self.suspensions.entry(member).or_default().push((span, false))
             }
             Change::Fund(..) | Change::Withdraw(..) | Change::SetQuota(..) => {}
+            // `caps` keeps these.
             Change::StopDebits(_) | Change::ResumeDebits(_) => {}
             Change::SetCap(..) | Change::ClearCap(_) => {}
             Change::SetTwoPerson(is_on) => self.two_person_rule.push((span, is_on)),
@@ -100,7 +101,7 @@ impl AccountSettings {
     }
 }
 
-fn values<T: Copy>(
+pub(super) fn values<T: Copy>(
     writes: Option<&Vec<(Span, T)>>,
     first: T,
     span: Span,

@@ -1,7 +1,7 @@
 //! Tests the checks of operators' changes and cut-offs. Each violation is paired with the most
 //! similar legal history.
 
-use model::{AdminAction, Change, Cutoff, CutoffNumber, Position, TransferId};
+use model::{AdminAction, Cap, Change, Cutoff, CutoffNumber, Position, TransferId};
 use meridian_checker::Promise::{Answers, Changes, Cutoffs, P2, P3, P4, P6};
 use meridian_checker::{Event, AdminAnswer, AdminAttempt, AdminRequest, Time, read_lines, write_line};
 use service::Caller;
@@ -27,6 +27,10 @@ fn request(words: &[&str]) -> AdminRequest {
         [_, "fund", account, amount] => AdminAction::Change(Change::Fund(number(account), number(amount))),
         [_, "suspend", member] => AdminAction::Change(Change::Suspend(number(member))),
         [_, "reinstate", member] => AdminAction::Change(Change::Reinstate(number(member))),
+        [_, "cap", member, limit] => AdminAction::Change(Change::SetCap(number(member), Cap { limit: number(limit), warn_below: number("1") })),
+        [_, "uncap", member] => AdminAction::Change(Change::ClearCap(number(member))),
+        [_, "stop", member] => AdminAction::Change(Change::StopDebits(number(member))),
+        [_, "resume", member] => AdminAction::Change(Change::ResumeDebits(number(member))),
         [_, "two-person", state] => AdminAction::Change(Change::SetTwoPerson(state == "on")),
         _ => panic!("not an admin operation: {words:?}"),
     };

@@ -1,6 +1,8 @@
 //! Tests that the checker detects every kind of broken promise, and reports nothing for a correct
 //! ledger.
 
+#[rustfmt::skip]
+mod caps;
 mod files;
 #[rustfmt::skip]
 mod admin;

@@ -4,7 +4,7 @@
 //! of 20, and pays account 2 of member 8. Fees go to account 3.
 
 use meridian_checker::Promise::{
-    self, Answers, Feeds, Lookups, P2, P3, P4, P5, P6, P8, P9, P10, P11, P12, P13,
+    self, Answers, Feeds, Lookups, P2, P3, P4, P5, P6, P8, P9, P10, P11, P12, P13, P14, P15,
 };
 use meridian_checker::{Event, Verdict, read_lines, write_line};
 use serde_json::{Value, json};
@@ -312,4 +312,23 @@ fn a_lookup_shows_the_parties_the_true_steps_that_were_known() {
     look_up(&[Lookups], |it| it["steps"].as_array_mut().unwrap().truncate(1));
     look_up(&[Lookups], |it| (it["sent"], it["at"]) = (json!(21), json!(25)));
     look_up(&[P2], |it| it["id"] = json!(Uuid::from_u128(2)));
+}
+
+#[test]
+fn p14_p15_a_hold_counts_until_it_ends_and_its_post_heeds_no_cap_and_no_stop() {
+    let capped =
+        |cap: u64, more: &str| format!("whole ledger\n1-5 op o1 cap 7 {cap} => done\n{more}");
+    let post_40 = |lines: &mut Vec<Value>| {
+        lines[POST] =
+            step(8, 30, json!({ "post": { "amount": "40" } }), told(1, "40", "settled", 600));
+        lines.truncate(POST_IN_FEED);
+    };
+    breaks(&[], &capped(60, "20-25 op o2 cap 7 0 => done\n20-25 op o3 stop 7 => done"), |_| {});
+    breaks(&[P14], &capped(59, ""), |_| {});
+    breaks(&[P14], &capped(60, "20-25 7@a t2 3>2 1 => settled time 500"), post_40);
+    breaks(&[], &capped(60, "40-45 7@a t2 3>2 20 => settled time 600"), post_40);
+    breaks(&[P14], &capped(60, "40-45 7@a t2 3>2 21 => settled time 600"), post_40);
+    breaks(&[P14], &capped(60, "40-45 7@a t2 3>2 20 => over-cap time 600"), post_40);
+    breaks(&[P15], "1-5 op o1 stop 7 => done", |_| {});
+    breaks(&[P15], "1-5 op o1 stop 8 => done", |_| {});
 }

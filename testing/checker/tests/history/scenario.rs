@@ -182,6 +182,8 @@ fn answer(told: &[&str], time: Timestamp) -> Option<Answer> {
         "no-account" => decided(Outcome::Declined(DeclineReason::UnknownAccount)),
         "blocked" => decided(Outcome::Declined(DeclineReason::AccountBlocked)),
         "closed" => decided(Outcome::Declined(DeclineReason::AccountClosed)),
+        "over-cap" => decided(Outcome::Declined(DeclineReason::CapExceeded)),
+        "stopped" => decided(Outcome::Declined(DeclineReason::DebitsStopped)),
         "overflow" => decided(Outcome::Declined(DeclineReason::Overflow)),
         other => panic!("not an answer: {other}"),
     })

@@ -6,6 +6,7 @@ use model::{AccountId, DeclineReason, FollowUp, Leg, StepKey, Transfer};
 use super::Breach;
 use super::story::{Step, Story};
 use crate::check::accounts::Accounts;
+use crate::check::caps::{Debit, Side};
 use crate::check::ids;
 use crate::check::settings::Span;
 use crate::check::times::Times;
@@ -14,7 +15,7 @@ use crate::{Coverage, Promise, Time, Verdict};
 impl Story<'_> {
     /// Enters every step that settled or held, or may have. Unless the story is certain, all only may
     /// have.
-    pub fn enter(&self, is_certain: bool, accounts: &mut Accounts) {
+    pub fn enter(&self, is_certain: bool, accounts: &mut Accounts, verdict: &mut Verdict) {
         let if_certain = |time| if is_certain { time } else { Time::NEVER };
         let settled = self.steps.iter().filter(|it| it.shown.outcome == Settled);
         let settled = settled.map(|it| (it.shown.follow_up, it.sent, if_certain(it.answered)));
@@ -24,6 +25,14 @@ impl Story<'_> {
             let (debit, legs) = self.movement(follow_up);
             for &leg in legs.as_slice() {
                 accounts.enter(self.transfer(debit, leg), sent, acknowledged);
+            }
+            let span = Span { from: sent, to: acknowledged };
+            for Leg { credit, amount } in self.legs_to_others(follow_up) {
+                accounts.caps.enter(self.side(credit), amount.signed(), span);
+            }
+            // A post's hold has used the headroom.
+            if let Some(debit) = self.debit(follow_up, span) {
+                accounts.caps.enter_success(debit, verdict);
             }
         }
         if self.is_hold() && self.step(0).is_none_or(|it| it.shown.outcome == Held) {
@@ -38,7 +47,38 @@ impl Story<'_> {
             for leg in payment.legs.as_slice() {
                 accounts.enter_reservation(leg.credit, leg.amount, Span { from, to: released.to });
             }
+            let hold = self.debit(None, Span { from, to }).expect("a first step is a debit");
+            accounts.caps.enter_success(hold, verdict);
+            let post = ending.filter(|it| it.shown.outcome == Settled);
+            let posted = post.into_iter().flat_map(|it| self.legs_to_others(it.shown.follow_up));
+            let freed = hold.outgoing - posted.map(|leg| leg.amount.signed()).sum::<i64>();
+            accounts.caps.enter(
+                hold.payer,
+                freed,
+                Span { from: released.from.max(to), ..released },
+            );
         }
+    }
+
+    fn side(&self, account: AccountId) -> Side {
+        (account, self.judge.owners.get(&account).copied())
+    }
+
+    fn legs_to_others(&self, follow_up: Option<FollowUp>) -> impl Iterator<Item = Leg> {
+        let (debit, legs) = self.movement(follow_up);
+        let leg = move |place| legs.as_slice().get(place).copied();
+        (0..).map_while(leg).filter(move |leg| self.side(leg.credit).1 != self.side(debit).1)
+    }
+
+    /// The step as a cap and a stop see it. They do not see the end of a hold.
+    fn debit(&self, follow_up: Option<FollowUp>, span: Span) -> Option<Debit> {
+        let (account, legs) = self.movement(follow_up);
+        let outgoing = match follow_up {
+            Some(FollowUp::Post(_) | FollowUp::Void(_)) => return None,
+            None if self.is_hold() => legs.total().signed(),
+            _ => self.legs_to_others(follow_up).map(|leg| leg.amount.signed()).sum(),
+        };
+        Some(Debit { id: self.history.id, payer: self.side(account), outgoing, span })
     }
 
     /// The steps that may have settled without anyone being shown that. `None` stands for a pay.
@@ -77,7 +117,7 @@ impl Story<'_> {
         for Step { shown, sent, .. } in &self.steps {
             let (debit, legs) = self.movement(shown.follow_up);
             let named = [debit].into_iter().chain(legs.as_slice().iter().map(|it| it.credit));
-            let sides = Vec::from_iter(named.map(|it| (it, self.judge.owners.get(&it).copied())));
+            let sides = Vec::from_iter(named.map(|it| self.side(it)));
             let (is_true, promise) = match shown.outcome {
                 Declined(DeclineReason::DeadlinePassed) => continue,
                 Declined(DeclineReason::TooManyHolds) => {
@@ -86,6 +126,10 @@ impl Story<'_> {
                 Declined(reason) => {
                     let all = self.transfer(debit, Leg { amount: legs.total(), ..legs.first() });
                     let span = Span { from: *sent, to: shown.seen };
+                    let debit = self.debit(shown.follow_up, span);
+                    if debit.is_some_and(|it| accounts.caps.enter_decline(it, reason, verdict)) {
+                        continue;
+                    }
                     (ids::enter_decline(reason, all, &sides, span, accounts), Promise::Answers)
                 }
                 _ => (sides.iter().all(|(_, owner)| owner.is_some()), Promise::P3),

@@ -185,7 +185,7 @@ impl Judge {
             let (stories, mut unended) = (self.stories(history), None);
             let stories = stories.map_err(|breach| breach.report(id, verdict)).unwrap_or_default();
             for story in &stories {
-                story.enter(stories.len() == 1, accounts);
+                story.enter(stories.len() == 1, accounts, verdict);
             }
             if let [story] = &stories[..] {
                 story.judge_declines(accounts, verdict);
