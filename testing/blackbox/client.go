@@ -348,8 +348,10 @@ func (c *Call) request() (path, body string) {
 	case "change":
 		subject := f(`"account":"%d"`, ask.Account)
 		switch ask.Action {
-		case "suspend", "reinstate":
+		case "suspend", "reinstate", "clear_cap", "stop_debits", "resume_debits":
 			subject = f(`"member":%d`, ask.Member)
+		case "set_cap":
+			subject = f(`"member":%d,"cap":"%d"`, ask.Member, ask.Limit)
 		case "set_limit":
 			subject += f(`,"overdraft_limit":"%d"`, ask.Limit)
 		case "fund":

@@ -46,7 +46,10 @@ type Payments struct {
 	plain     chan Ask // settled transfers without terms, the oldest first
 }
 
-func (d *Scene) startPayments() {
+func (d *Scene) startPayments() { d.newPayments() }
+
+// newPayments starts the traffic.
+func (d *Scene) newPayments() *Payments {
 	p := &Payments{Scene: d, plain: make(chan Ask, 2000)}
 	d.beforeFinalReads = p.conclude
 	d.listenTo(sceneMembers...)
@@ -77,6 +80,7 @@ func (d *Scene) startPayments() {
 			p.spendAllFunds(uint64(member)*span+firstLoner, uint64(sceneMembers[(i+1)%4])*span+firstLoner+1)
 		})
 	}
+	return p
 }
 
 func chance(percent int) bool { return rand.IntN(100) < percent }

@@ -37,6 +37,8 @@ type Verdict struct {
 	hasPayments bool
 	payments    map[string]*Payment
 	purses      Purses
+	controls    map[int]*Controls // only if the record has caps or stops. See judge_caps.go.
+	gains       Purses
 	doubted     map[string][]*Call // for each payment, the attempts whose effect a recovery or a restore may have lost
 }
 

@@ -112,7 +112,7 @@ func (v *Verdict) judgePayments(cuts []Cut, readers ...string) *Verdict {
 	if !v.require(len(v.byKind["log"]) > 0, everyNodeServes, "the final reads were never made, so no payment is judged") {
 		return v
 	}
-	v.payments = v.gatherPayments()
+	v.payments, v.controls = v.gatherPayments(), v.gatherControls()
 	times := map[key]string{}
 	for _, p := range v.payments {
 		v.placeSteps(p, times)
@@ -125,6 +125,7 @@ func (v *Verdict) judgePayments(cuts []Cut, readers ...string) *Verdict {
 	v.judgeOrderOfTimes(times)
 	v.judgeAccuracyOfTimes(times)
 	v.judgeFunds()
+	v.judgeCaps()
 	for _, reader := range readers {
 		v.judgeStepsInFeeds(reader)
 	}
@@ -212,7 +213,9 @@ func (v *Verdict) judgeSteps(p *Payment) {
 		}
 		if s.Outcome == "declined" {
 			v.require(map[string]bool{
-				"insufficient_funds": true, // See judgeFunds.
+				"insufficient_funds": true,              // See judgeFunds.
+				"cap_exceeded":       v.controls != nil, // See judgeCaps.
+				"debits_stopped":     v.controls != nil,
 				"deadline_passed":    s.Number == 0 && at >= deadline,
 				"unknown_account":    s.Number == 0 && p.involves(neverOpened),
 				"account_blocked":    s.Number < 2 && p.involves(oftenBlocked),

@@ -169,7 +169,7 @@ func plant(calls []*Call, cuts []Cut) bool {
 		return clean.print()
 	}
 	for rule := range clean.judged {
-		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings, scenarioPlantings, upgradePlantings, paymentPlantings, lostPaymentPlantings, historyPlantings), func(it Planting) bool { return it.rule == rule }) {
+		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings, scenarioPlantings, upgradePlantings, paymentPlantings, lostPaymentPlantings, capPlantings, historyPlantings), func(it Planting) bool { return it.rule == rule }) {
 			fmt.Println("No error is planted for the rule", rule)
 			return false
 		}
@@ -177,6 +177,8 @@ func plant(calls []*Call, cuts []Cut) bool {
 	plantings := plantings
 	if clean.hasPayments && len(clean.byKind["recover"]) > 0 {
 		plantings = lostPaymentPlantings
+	} else if clean.controls != nil {
+		plantings = capPlantings
 	} else if clean.hasPayments {
 		plantings = paymentPlantings
 	} else if len(clean.byKind[reread+" feed"]) > 0 {

@@ -37,6 +37,7 @@ var scenarios = []struct {
 	{"slow", "stutters, slow and full disks, and links that are slow, lossy, thin or flapping", staged(denseTraffic, slowParts)},
 	{"payments", "holds, returns and linked legs, amid kills, freezes, cuts, empty disks and power losses", staged(paymentTraffic, mixedFaults)},
 	{"payments-slow", "the same traffic, amid the faults of `slow`", staged(paymentTraffic, slowParts)},
+	{"payments-caps", "the same traffic under net debit caps and stopped debits, amid the faults of `payments`", staged(capTraffic, mixedFaults)},
 	{"payments-upgrade", "the same traffic, amid the faults and the steps of `upgrade`", paymentsAcrossAnUpgrade},
 	{"payments-disasters", "the same traffic, amid disaster recoveries and backups, which are then restored", staged(paymentTraffic, disastersAndBackups)},
 	{"history", "old records are only in object stores, which are stopped, slowed and wiped while nodes fail", staged(historyTraffic, failingStores)},
