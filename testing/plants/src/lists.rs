@@ -41,6 +41,8 @@ pub struct Plant {
     pub endless: bool,
     #[serde(default)]
     pub bare: bool,
+    #[serde(default)]
+    pub caps: bool,
     pub script: Option<String>,
     pub test: Option<String>,
 }

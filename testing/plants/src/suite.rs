@@ -53,7 +53,7 @@ pub fn run(lists: &Lists, args: &Args) -> anyhow::Result<bool> {
         let baseline = plant.baseline.map_or(String::new(), |it| format!(" (baseline {it})"));
         println!("\n{}{baseline}: {}", plant.name, plant.harm);
         let seeds = if plant.endless { 0..0 } else { seeds.clone() };
-        let runs = simulate(Some(number), &Plan::default(), seeds);
+        let runs = simulate(Some(number), &plan(plant, None)?, seeds);
         println!("    chance: {}", describe(&runs));
         let is_caught = catches(&runs).next().is_some();
         caught_by_chance.extend(is_caught.then_some(plant));
@@ -198,5 +198,10 @@ fn plan(plant: &Plant, script: Option<&str>) -> anyhow::Result<Plan> {
     let named =
         |name| Script::named(name).with_context(|| format!("there is no script called {name}"));
     let bare_majorities = plant.bare && script.is_some();
-    Ok(Plan { script: script.map(named).transpose()?, bare_majorities, ..Plan::default() })
+    Ok(Plan {
+        script: script.map(named).transpose()?,
+        bare_majorities,
+        caps: plant.caps,
+        ..Plan::default()
+    })
 }
