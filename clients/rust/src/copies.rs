@@ -46,7 +46,10 @@ impl Pace {
             || matches!(call, Call::Feed(_) | Call::Statement(_) | Call::Audit { .. })
             || matches!(
                 call.operation(),
-                Operation::ListAccounts | Operation::ListDeclines | Operation::ListCutoffs
+                Operation::ListAccounts
+                    | Operation::ListDeclines
+                    | Operation::ListCutoffs
+                    | Operation::ListMembers
             )
         {
             let [earlier, later] = self.0.lock().unwrap_or_else(PoisonError::into_inner).took;

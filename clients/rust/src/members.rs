@@ -1,6 +1,6 @@
 //! A member's position, its accounts and its declines, and its changes to its own accounts.
 
-use model::{AccountId, Confirmation, LivePosition, MemberId, TimeSpan, Timestamp};
+use model::{AccountId, Confirmation, LivePosition, MemberId, MemberList, TimeSpan, Timestamp};
 use service::{AccountList, Call, Cursor, DeclineList, MemberCall, MemberReply, PAGE_MAX, Reply};
 use uuid::Uuid;
 
@@ -19,13 +19,19 @@ pub struct OwnChangeAnswer {
 }
 
 impl Client {
-    /// Reads the sums over a member's accounts at one instant, and the ledger's time then.
+    /// Reads a member's status and the sums over its accounts at one instant, and the ledger's time then.
     pub async fn position(&self, member: MemberId) -> Result<(LivePosition, Timestamp), ReadError> {
         let accept = |reply| match reply {
             MemberReply::Position(sums, time) => Some((sums, time)),
             _ => None,
         };
         self.call_for(member, MemberCall::Position, accept).await
+    }
+
+    /// Reads every member's position at one instant. It is for operators only.
+    pub async fn members(&self) -> Result<MemberList, ReadError> {
+        let accept = |reply| if let Reply::Members(list) = reply { Some(*list) } else { None };
+        self.query(Call::ListMembers, accept).await
     }
 
     /// Fetches one page of a member's accounts. The first has the default cursor.

@@ -4,8 +4,9 @@
 use model::encoding::{Decoder, encode};
 use model::{
     AdminOp, Approval, ArchiveOffset, Attribution, Confirmation, CutTag, Decision, KeyedStep,
-    LivePosition, MemberId, Note, Opening, OpeningBatch, OpeningResult, PausedSide, ProposalAnswer,
-    ProposalStep, StepDecision, Timestamp, TransferId, UnknownFormat, Upgrade, VerifyId,
+    LivePosition, MemberId, MemberList, Note, Opening, OpeningBatch, OpeningResult, PausedSide,
+    ProposalAnswer, ProposalStep, StepDecision, Timestamp, TransferId, UnknownFormat, Upgrade,
+    VerifyId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -207,6 +208,8 @@ pub enum Command {
     /// As [`Self::Ordered`], for a pay or a hold. Any other step stays undecided.
     OrderedStep(Box<StepRequest>),
     ChainedOrderedStep(Box<StepRequest>),
+    /// Asks the admin partition for every member's live position.
+    ListMembers(CallRef),
 }
 
 /// The two encodings of a request to move or hold money.
@@ -323,6 +326,7 @@ pub enum Event {
     ChangedOwn(CallRef, OwnChange, Option<u32>),
     /// The request had no effect, and can have none until that side's blocks are confirmed after a loss.
     Paused(CallRef, TransferId, PausedSide),
+    Members(CallRef, Box<MemberList>),
 }
 
 /// Says that the entry's commands with this origin are an operator's.

@@ -40,7 +40,7 @@ pub use admin::proposal::{
 pub use admin::totals::{CutoffTotals, MemberTotals, Turnover};
 pub use encoding::{UnknownFormat, append_encoded, check_value_of, decode_exact};
 pub use epoch::{Epoch, ExecutionDigest};
-pub use members::{LivePosition, Quota};
+pub use members::{LivePosition, MemberList, MemberStatus, MemberSums, Quota};
 pub use money::{Amount, Balance, Cap, CapAmount, OverdraftLimit};
 pub use payments::decline::Decline;
 pub use payments::follow_up::FollowUp;

@@ -1,6 +1,11 @@
 //! What a member can ask about its own accounts, and do to them without an operator.
 
+use std::collections::BTreeMap;
+use std::ops::Deref;
+
 use serde::{Deserialize, Serialize};
+
+use crate::{MemberId, Timestamp};
 
 /// How many accounts a member may open by itself, for all time, and how many it has.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -9,19 +14,24 @@ pub struct Quota {
     pub used: u32,
 }
 
-/// Sums over one member's accounts. They include every step that was acknowledged before the call.
+/// Sums over one member's accounts.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct LivePosition {
+pub struct MemberSums {
     pub balance: i128,
     pub opening_balance: i128,
     pub held: i128,
     pub overdraft_limit: i128,
 }
 
-impl LivePosition {
+impl MemberSums {
     /// What the member's accounts could spend together, if none of them were blocked.
     pub fn available(&self) -> i128 {
         self.balance.saturating_add(self.overdraft_limit).saturating_sub(self.held)
+    }
+
+    /// What it has paid out or held, less what it has received. Fundings count as receipts, and opening balances do not.
+    pub fn net_debit(&self) -> i128 {
+        self.opening_balance.saturating_add(self.held).saturating_sub(self.balance)
     }
 
     /// Only a corrupt share can make a sum wrap around, and the checksums of the messages catch that.
@@ -33,4 +43,46 @@ impl LivePosition {
             overdraft_limit: self.overdraft_limit.wrapping_add(share.overdraft_limit),
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub enum MemberStatus {
+    #[default]
+    Active,
+    DebitsStopped,
+    /// Its debits may be stopped too. That shows once it is reinstated.
+    Suspended,
+}
+
+impl MemberStatus {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Active => "active",
+            Self::DebitsStopped => "debits_stopped",
+            Self::Suspended => "suspended",
+        }
+    }
+}
+
+/// A member at one instant, with every step and change that was acknowledged before the call. It reads as its sums.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct LivePosition {
+    pub sums: MemberSums,
+    pub status: MemberStatus,
+}
+
+impl Deref for LivePosition {
+    type Target = MemberSums;
+
+    fn deref(&self) -> &MemberSums {
+        &self.sums
+    }
+}
+
+/// Every member that has an account or a restriction, at one instant.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct MemberList {
+    pub members: BTreeMap<MemberId, LivePosition>,
+    /// The positions include no step with a later time.
+    pub time: Timestamp,
 }

@@ -49,6 +49,7 @@ impl Reply {
             | Self::Cutoff(_)
             | Self::Audit(_)
             | Self::Cutoffs(_)
+            | Self::Members(_)
             | Self::Proposal(_)
             | Self::Noted => Finality::Stored,
             // An account's owner never changes, and nor do a certificate's roles.

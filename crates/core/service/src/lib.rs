@@ -26,8 +26,8 @@ use std::time::Duration;
 
 use model::{
     AccountId, AccountReport, AdminOp, Attribution, AuditEntry, Confirmation, CutoffNumber,
-    CutoffReport, Decision, MemberId, Note, Opening, OpeningBatch, OpeningResult, Outcome,
-    PausedSide, PaymentStep, ProposalAnswer, Refusal, Timestamp, Transfer, TransferId,
+    CutoffReport, Decision, MemberId, MemberList, Note, Opening, OpeningBatch, OpeningResult,
+    Outcome, PausedSide, PaymentStep, ProposalAnswer, Refusal, Timestamp, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -144,6 +144,8 @@ pub enum Call {
     /// Ends a part of the pause after a loss. It is idempotent, and the reply is a [`MemberReply::Changed`].
     /// A member may confirm only its own number, and that counts as [`Confirmation::Own`].
     ConfirmBlocks(Confirmation),
+    /// Reads every member's position at one instant during the call. It is for operators only.
+    ListMembers,
 }
 
 impl Call {
@@ -317,6 +319,7 @@ pub enum Reply {
     /// This is not a final outcome: the call was refused, or its outcome is not known here. Send
     /// the same call again, to either site.
     Retry(RetryReason),
+    Members(Box<MemberList>),
 }
 
 impl Reply {

@@ -21,6 +21,7 @@ pub enum Operation {
     ReadAccount,
     LookUpTransfer,
     ReadPosition,
+    ListMembers,
     ListAccounts,
     ListDeclines,
     // These three are done in the member's name.
@@ -189,6 +190,7 @@ impl Operation {
             Self::SetLimit => (RunTreasury, AsRead(256), ImposedOrLifted),
 
             Self::ReadAuditLog | Self::ReadProposals => (Inspect, AsRead(256), Untouched),
+            Self::ListMembers => (Inspect, AsRead(256), Untouched),
             Self::ViewConsole | Self::ReadCertificates => (Inspect, Local, Untouched),
             Self::ReadPolicy => (Inspect, LocalInTouch, Untouched),
 
@@ -289,6 +291,7 @@ impl Call {
                 Operation::ConfirmBlocks
             }
             Self::ConfirmBlocks(Confirmation::Operators | Confirmation::All) => Operation::Release,
+            Self::ListMembers => Operation::ListMembers,
             Self::Cutoffs { .. } => Operation::ListCutoffs,
             Self::Member(_, call) => match **call {
                 MemberCall::Position => Operation::ReadPosition,

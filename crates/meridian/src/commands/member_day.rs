@@ -21,7 +21,7 @@ pub struct MemberArgs {
     client: ClientArgs,
 }
 
-/// Show the sums over a member's accounts, at one instant
+/// Show a member's status and the sums over its accounts, at one instant
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian position --member 7 --cluster lab/lab.json")]
 pub struct PositionArgs {
@@ -78,12 +78,14 @@ pub fn position(PositionArgs { member }: PositionArgs) -> anyhow::Result<Report>
     member.report(async |client, member| {
         let (sums, at) = client.position(member).await?;
         let text = format!(
-            "member {member}: balance {}, held {}, available {} (overdraft limits {}) at {}",
+            "member {member}: balance {}, held {}, available {} (overdraft limits {}) at {}\n{}, net debit {}",
             sums.balance,
             sums.held,
             sums.available(),
             sums.overdraft_limit,
-            time(at.0)
+            time(at.0),
+            sums.status.name().replace('_', " "),
+            sums.net_debit()
         );
         Ok((MemberReply::Position(sums, at), text))
     })

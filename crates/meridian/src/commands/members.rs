@@ -1,19 +1,27 @@
 //! `meridian members`
 
-use ledger::{Change, MemberId};
+use anyhow::ensure;
+use api::admin_json::time;
+use ledger::{Change, LivePosition, MemberId};
 use wire::text;
 
 use super::confirm_blocks;
+use super::lookup::report_read_error;
 use crate::admin_op::AdminOpArgs;
+use crate::arguments::ClientArgs;
+use crate::proposing::ProposeArgs;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const EXAMPLE: &str = "\
 Example:
+  meridian members list --cluster lab/lab.json
+  meridian members stop-debits 7 --cluster lab/lab.json
   meridian members suspend 7 --cluster lab/lab.json
   meridian members reinstate 7 --cluster lab/lab.json
   meridian members set-quota 7 --accounts 1000 --cluster lab/lab.json";
 
-/// Suspend or reinstate a member bank, let it open accounts, or let it pay after a loss
+/// List the member banks, restrict one, let it open accounts, or let it pay after a loss
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -23,12 +31,23 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Show every member's status and position, at one instant
+    #[command(after_help = EXAMPLE)]
+    List(ClientArgs),
+    /// Decline a member's new payments, holds and returns
+    ///
+    /// Credits, fundings, withdrawals, and the posts and voids of its earlier holds go on.
+    #[command(after_help = EXAMPLE)]
+    StopDebits(KnownTarget),
+    /// Let a member pay again; a suspension stays
+    #[command(after_help = EXAMPLE)]
+    ResumeDebits(GraveTarget),
     /// Stop all money moving in or out of a member's accounts; it can still read them
     #[command(after_help = EXAMPLE)]
-    Suspend(Target),
+    Suspend(KnownTarget),
     /// Lift a suspension; accounts that are blocked stay blocked
     #[command(after_help = EXAMPLE)]
-    Reinstate(Target),
+    Reinstate(KnownTarget),
     /// Set how many accounts a member may open by itself, including those that it has. It is 0 at first
     #[command(after_help = EXAMPLE)]
     SetQuota {
@@ -55,17 +74,74 @@ struct Target {
     operation: AdminOpArgs,
 }
 
+#[derive(clap::Args)]
+struct KnownTarget {
+    #[command(flatten)]
+    target: Target,
+    /// Allow a member that has no certificate in the cluster file, no account and no restriction
+    #[arg(long)]
+    new_member: bool,
+}
+
+#[derive(clap::Args)]
+struct GraveTarget {
+    #[command(flatten)]
+    target: KnownTarget,
+    #[command(flatten)]
+    proposing: ProposeArgs,
+}
+
+impl KnownTarget {
+    fn submit(self, change: impl FnOnce(MemberId) -> Change) -> anyhow::Result<Report> {
+        GraveTarget { target: self, proposing: ProposeArgs { propose: false } }.submit(change)
+    }
+}
+
+impl GraveTarget {
+    /// The ledger takes a change to any number. A mistyped one would be "done", and the member that was meant
+    /// would go on paying.
+    fn submit(self, change: impl FnOnce(MemberId) -> Change) -> anyhow::Result<Report> {
+        let KnownTarget { target: Target { number, operation }, new_member } = self.target;
+        if !new_member && !operation.client.cluster()?.members.contains_key(&number) {
+            match block_on(operation.client.treasury_client()?.members())? {
+                Ok(list) => ensure!(
+                    list.members.contains_key(&number),
+                    "unknown member {number}: it has no certificate in the cluster file, no account and no \
+                     restriction, so nothing was changed. If the number is right, add --new-member"
+                ),
+                Err(error) => return Ok(report_read_error(error)),
+            }
+        }
+        operation.submit_or_propose(change(number), self.proposing)
+    }
+}
+
 pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     match action {
+        Action::List(client) => list(&client),
         Action::ConfirmBlocks(args) => confirm_blocks::run(args),
-        Action::Suspend(Target { number, operation }) => {
-            operation.submit_change(Change::Suspend(number))
-        }
-        Action::Reinstate(Target { number, operation }) => {
-            operation.submit_change(Change::Reinstate(number))
-        }
+        Action::StopDebits(target) => target.submit(Change::StopDebits),
+        Action::ResumeDebits(target) => target.submit(Change::ResumeDebits),
+        Action::Suspend(target) => target.submit(Change::Suspend),
+        Action::Reinstate(target) => target.submit(Change::Reinstate),
         Action::SetQuota { accounts, target: Target { number, operation } } => {
             operation.submit_change(Change::SetQuota(number, accounts))
         }
     }
+}
+
+fn list(client: &ClientArgs) -> anyhow::Result<Report> {
+    let line = |member: &str, figures: &[String], status: &str| {
+        let figures: String = figures.iter().map(|it| format!("{it:>14}  ")).collect();
+        format!("{member:>6}  {figures}{status}\n")
+    };
+    let row = |(member, it): (&MemberId, &LivePosition)| {
+        let figures = [it.balance, it.held, it.net_debit()].map(|it| it.to_string());
+        line(&member.to_string(), &figures, &it.status.name().replace('_', " "))
+    };
+    Ok(block_on(client.client()?.members())?.map_or_else(report_read_error, |list| {
+        let mut text = line("member", &["balance", "held", "net debit"].map(Into::into), "status");
+        text.extend(list.members.iter().map(row));
+        Report::new(&api::members_json(&list), format!("{text}At {}", time(list.time.0)))
+    }))
 }

@@ -58,6 +58,7 @@ pub fn encode_call(call: &Call) -> call::Kind {
         &Call::Cutoffs { after, limit } => {
             call::Kind::Cutoffs(proto::CutoffsQuery { after: after.0, limit: limit.into() })
         }
+        Call::ListMembers => call::Kind::Members(proto::MembersQuery {}),
         Call::Payment(call) => payments::encode_call(call),
         Call::PaymentBatch(_) | Call::PaymentChain(_) => {
             call::Kind::PaymentBatch(proto::PaymentBatch {
@@ -123,6 +124,7 @@ pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
         call::Kind::VoidHold(void) => payments::decode_void(void)?,
         call::Kind::ReturnTransfer(it) => payments::decode_return(it)?,
         call::Kind::Position(query) => members::decode_position_query(query)?,
+        call::Kind::Members(proto::MembersQuery {}) => Call::ListMembers,
         call::Kind::Accounts(query) => members::decode_accounts_query(query)?,
         call::Kind::Declines(query) => members::decode_declines_query(query)?,
         call::Kind::ConfirmBlocks(confirmation) => {
@@ -272,6 +274,7 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
             cutoffs: cutoffs.iter().map(admin::encode_cutoff).collect(),
         }),
         Reply::Payment(reply) => payments::encode_reply(*reply),
+        Reply::Members(list) => reply::Kind::Members(members::encode_list(&list)),
         Reply::Member(reply) => members::encode_reply(*reply),
         Reply::LedgerRequired => reply::Kind::Invalid(Problem::ledger_required().into()),
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
@@ -366,6 +369,7 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
             list.cutoffs.into_iter().map(admin::decode_cutoff).collect::<Option<_>>()?,
         ),
         reply::Kind::Position(position) => members::decode_position(*position)?.into(),
+        reply::Kind::Members(list) => Reply::Members(members::decode_list(list)?.into()),
         reply::Kind::Accounts(list) => members::decode_accounts(list)?.into(),
         reply::Kind::Declines(list) => members::decode_declines(list)?.into(),
         reply::Kind::OwnChanged(proto::OwnChanged {
@@ -406,6 +410,7 @@ macro_rules! numbered {
 
 numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
 numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow, DeadlinePassed, TooManyHolds, DebitsStopped, CapExceeded);
+numbered!(model::MemberStatus, proto::live_position::Status: Active, DebitsStopped, Suspended);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict, MemberSuspended, TooManyMembers);
 numbered!(OwnAct, audit_entry::changed_own::Act: Open, Block, Unblock);
 numbered!(PaymentKind, audit_entry::paid::Kind: Pay, Hold, Post, Void, Return);

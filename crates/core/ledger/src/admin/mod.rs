@@ -125,6 +125,7 @@ impl Admin {
             Command::Verify(id) => Some(Directive::Verify(id)),
             Command::Cut(tag) => Some(Directive::Cut(tag)),
             Command::StandbyCut(tag) => Some(Directive::StandbyCut(tag)),
+            Command::ListMembers(origin) => Some(Directive::ListMembers(origin)),
             Command::Upgrade(ref upgrade) => Some(Directive::Upgrade(upgrade.rules)),
             Command::BeginWithTwoPerson => Some(Directive::BeginWithTwoPerson),
             Command::ConfirmBlocks(_, confirmation) => Some(Directive::ConfirmBlocks(confirmation)),
@@ -173,6 +174,7 @@ impl Admin {
     ) {
         self.reports.clear();
         self.write_audit_log(books, votes, events);
+        books.list_members(votes, events);
         let (mut upgrades, is_admin) = (Vec::new(), books.id() == AuditLog::ADMIN_PARTITION);
         let oversees = is_admin && !self.oversight.is_off();
         for (place, command) in entry.commands.into_iter().enumerate() {
@@ -207,7 +209,7 @@ impl Admin {
         self.reports.append(&mut books.mandates.reports);
         self.audit_upgrades(books, upgrades);
         // The whole epoch runs by one version of the rules, so the switch comes last.
-        let mut next_rules = books.rules();
+        let (mut next_rules, mut listings) = (books.rules(), Vec::new());
         for directive in &votes[AuditLog::ADMIN_PARTITION.index()].directives {
             let report = match *directive {
                 Directive::Op(id, AdminAction::Change(ref change)) => {
@@ -232,6 +234,10 @@ impl Admin {
                 }
                 Directive::Upgrade(rules) => {
                     next_rules = next_rules.max(rules);
+                    None
+                }
+                Directive::ListMembers(origin) => {
+                    listings.push(origin);
                     None
                 }
                 Directive::ByOperator(..) => None,
@@ -259,6 +265,9 @@ impl Admin {
                 }
             };
             self.reports.extend(report);
+        }
+        if !listings.is_empty() {
+            self.reports.push(books.report_shares(listings));
         }
         books.state.rules = next_rules;
     }

@@ -2,11 +2,12 @@
 
 use model::{
     AccountId, AdminAction, AdminOpId, Approval, Attribution, AuditAction, Cap, Confirmation,
-    CutTag, CutoffTotals, MemberId, OverdraftLimit, PaymentKind, Refusal, Rules, Transfer,
-    VerifyId,
+    CutTag, CutoffTotals, MemberId, MemberSums, OverdraftLimit, PaymentKind, Refusal, Rules,
+    Timestamp, Transfer, VerifyId,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::CallRef;
 use crate::positions::Positions;
 
 /// What the admin partition tells every partition to do at the end of an epoch.
@@ -24,6 +25,7 @@ pub(crate) enum Directive {
     BeginWithTwoPerson,
     StandbyCut(CutTag),
     ConfirmBlocks(Confirmation),
+    ListMembers(CallRef),
     /// Like [`Self::LowerLimit`], for a net debit cap. A member's first cap lowers it.
     LowerCap(AdminOpId, MemberId, Cap, u8),
 }
@@ -45,4 +47,13 @@ pub(crate) enum Report {
     /// The change was left out, because its result would contradict [what the operator was told](crate::Told),
     /// or because it would move the money of a member that is paused.
     Undecided(AdminOpId),
+    Shares(Box<Shares>),
+}
+
+/// A partition's answer to all the [`Directive::ListMembers`] of one epoch.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct Shares {
+    pub origins: Vec<CallRef>,
+    pub time: Timestamp,
+    pub members: Vec<(MemberId, MemberSums)>,
 }

@@ -1,7 +1,7 @@
 //! What steps and the calls of `members` add to the three messages of an epoch. Like plain transfers,
 //! they are answered by lists in the order of the requests.
 
-use model::{Leg, LivePosition, MemberId, Payment, PaymentStep, StepOutcome};
+use model::{Leg, MemberId, MemberSums, Payment, PaymentStep, StepOutcome};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::CreditVote;
@@ -36,7 +36,7 @@ pub(crate) struct StepVotes {
     /// Whether each key is new, and its step has a sound basis.
     pub keys: Vec<bool>,
     pub legs: Vec<CreditVote>,
-    pub positions: Vec<LivePosition>,
+    pub positions: Vec<MemberSums>,
     pub openings: Vec<OwnChange>,
 }
 

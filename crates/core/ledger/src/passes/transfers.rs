@@ -248,8 +248,8 @@ impl Books {
                         events,
                     )?;
                     events.truncate(events.len() - usize::from(previous_is_bid));
-                } else if let Command::Position(origin, _) = *command {
-                    events.push(self.sum_position(origin, positions, votes)?);
+                } else if let Command::Position(origin, member) = *command {
+                    events.push(self.sum_position((origin, member), positions, votes)?);
                     positions += 1;
                 } else if let Command::OpenOwn(origin, opening) = *command {
                     let result = self.decide_opening(opening, &mut opened, votes, &mut verdicts)?;

@@ -9,8 +9,8 @@ use meridian_ledger::OwnChange::{
 use meridian_ledger::StepOutcome::{Declined, Settled};
 use meridian_ledger::{
     AccountsCursor, AdminAction, Balance, CallRef, Change, Command, DeclinesRequest,
-    DeclinesScanResult, Event, Legs, LivePosition, MemberId, Opening, OwnBlock, OwnOpening,
-    PartitionId, Quota, Refusal, Scan, ScanResult, TimeSpan, Timestamp,
+    DeclinesScanResult, Event, Legs, LivePosition, MemberId, MemberSums, Opening, OwnBlock,
+    OwnOpening, PartitionId, Quota, Refusal, Scan, ScanResult, TimeSpan, Timestamp,
 };
 
 use crate::bank::{ADMIN, Bank, DEDUP_WINDOW, Phase, account, transfer};
@@ -100,7 +100,8 @@ fn p4_a_live_position_has_every_acknowledged_step_and_no_half_of_one() {
     bank.exchange_only(|hop| (hop.to, hop.step) != (PartitionId(3), verdicts));
     assert_eq!((bank.balance(1), bank.balance(other)), (69, 0));
     bank.exchange();
-    let position = LivePosition { balance: 99, opening_balance: 100, held: 9, overdraft_limit: 27 };
+    let sums = MemberSums { balance: 99, opening_balance: 100, held: 9, overdraft_limit: 27 };
+    let position = LivePosition { sums, ..LivePosition::default() };
     let answer = Event::Position(CallRef(5), position.into(), Timestamp(0));
     assert_eq!(bank.replica(PartitionId(2)).events.last(), Some(&answer));
 }

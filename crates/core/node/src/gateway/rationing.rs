@@ -59,6 +59,7 @@ impl Growth {
         match command {
             Command::Barrier(_)
             | Command::Position(..)
+            | Command::ListMembers(_)
             | Command::Mandate(_)
             | Command::Verify(_)
             | Command::Cut(_)

@@ -62,6 +62,7 @@ pub(super) enum Task {
     Funding(Box<Sealed<FundingTask>>),
     /// Any partition can log the question. Each member has its own, which spreads the load.
     Position(Sealed<MemberId>, PartitionId),
+    ListMembers,
     OwnAccount(Sealed<OwnAccountTask>),
     ConfirmBlocks(Sealed<Confirmation>),
     Operator(Box<OperatorTask>),
@@ -175,6 +176,7 @@ impl Task {
                 }
                 Caller::Member(_) => Err(Reply::Forbidden),
             },
+            Call::ListMembers => Ok(Self::ListMembers),
             Call::Member(member, _) if !caller.acts_for(member) => Err(Reply::Forbidden),
             Call::Member(member, call) => Self::of_member(member, *call, config),
             Call::Status | Call::ChangeMachines(_) => {
@@ -219,7 +221,9 @@ impl Task {
                 bulky(1 + results.unchecked().len() / OPENINGS_PER_WEIGHT)
             }
             Self::Proposal(task) => bulky(1 + task.len_in_bytes() / PROPOSAL_BYTES_PER_WEIGHT),
-            Self::Position(..) => small(partitions.div_ceil(PARTITIONS_PER_WEIGHT)),
+            Self::Position(..) | Self::ListMembers => {
+                small(partitions.div_ceil(PARTITIONS_PER_WEIGHT))
+            }
             Self::Operator(it) => it.task.cost(partitions),
             Self::Balance { .. }
             | Self::Query(_)
@@ -250,7 +254,9 @@ impl Task {
             Self::Query(query) => query.involves(&test),
             Self::LiveFeed(feed) => feed.involves(&test),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
-            Self::Admin(_) | Self::ConfirmBlocks(_) => test(AuditLog::ADMIN_PARTITION),
+            Self::Admin(_) | Self::ConfirmBlocks(_) | Self::ListMembers => {
+                test(AuditLog::ADMIN_PARTITION)
+            }
             Self::Proposal(task) => task.involves(test),
             Self::Funding(task) => task.unchecked().involves(test),
             Self::Position(_, partition) => test(*partition),
@@ -278,6 +284,9 @@ impl Task {
             Self::Funding(task) => task.change(|it| it.start(origin, outbox)),
             &mut Self::Position(member, partition) => {
                 outbox.log(partition, Command::Position(origin, *member))
+            }
+            Self::ListMembers => {
+                outbox.log(AuditLog::ADMIN_PARTITION, Command::ListMembers(origin))
             }
             Self::OwnAccount(task) => task.start(origin, outbox),
             Self::ConfirmBlocks(confirmation) => outbox
@@ -331,6 +340,7 @@ impl Task {
             (Self::Position(..), Response::Position(position, time)) => {
                 Some(MemberReply::Position(*position, time).into())
             }
+            (Self::ListMembers, Response::Members(list)) => Some(Reply::Members(list)),
             (Self::OwnAccount(task), Response::ChangedOwn(it, revision)) => {
                 task.change(|task| task.on_change(it, revision, origin, outbox))
             }

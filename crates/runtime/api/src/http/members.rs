@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request};
 use axum::http::Uri;
-use ledger::{AccountId, Confirmation, Decline, MemberId};
+use ledger::{AccountId, Confirmation, Decline, LivePosition, MemberId, Timestamp};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -21,6 +21,14 @@ use crate::json::{
 
 type Response = Result<Json<Value>, ErrorResponse>;
 type MemberAndAccount = Result<Path<(String, String)>, PathRejection>;
+
+pub(super) async fn list(session: Caller, uri: Uri) -> Response {
+    no_parameters(&uri)?;
+    match session.call(Call::ListMembers).await {
+        Reply::Members(list) => Ok(Json(members_json(&list))),
+        other => Err(refusal(other).into()),
+    }
+}
 
 pub(super) async fn position(session: Caller, member: Segment, uri: Uri) -> Response {
     no_parameters(&uri)?;
@@ -178,8 +186,41 @@ pub(super) struct Position {
     held: Sum,
     overdraft_limit: Sum,
     available: Sum,
+    /// A suspended member's debits may be stopped too. That shows once it is reinstated.
+    #[schemars(extend("enum" = ["active", "debits_stopped", "suspended"]))]
+    status: &'static str,
+    /// `opening_balance` + `held` - `balance`.
+    net_debit: Sum,
     /// The sums include no step with a later time.
     time: SettlementTime,
+}
+
+impl Position {
+    fn of(member: MemberId, it: &LivePosition, time: Timestamp) -> Self {
+        Self {
+            member: member.into(),
+            balance: Sum::of(it.balance),
+            opening_balance: Sum::of(it.opening_balance),
+            held: Sum::of(it.held),
+            overdraft_limit: Sum::of(it.overdraft_limit),
+            available: Sum::of(it.available()),
+            status: it.status.name(),
+            net_debit: Sum::of(it.net_debit()),
+            time: time.into(),
+        }
+    }
+}
+
+#[derive(JsonSchema, Serialize)]
+pub(super) struct MemberList {
+    /// Every member that has an account or a restriction, in order.
+    members: Vec<Position>,
+    time: SettlementTime,
+}
+
+pub fn members_json(&ledger::MemberList { ref members, time }: &ledger::MemberList) -> Value {
+    let members = members.iter().map(|(&member, it)| Position::of(member, it, time)).collect();
+    sorted(MemberList { members, time: time.into() })
 }
 
 #[derive(JsonSchema, Serialize)]
@@ -234,15 +275,7 @@ pub(super) struct OwnChangeResult {
 /// The JSON form of a reply to a member, unless that is a refusal.
 pub fn member_json(member: MemberId, reply: &MemberReply) -> Result<Value, Problem> {
     Ok(match reply {
-        MemberReply::Position(sums, at) => sorted(Position {
-            member: member.into(),
-            balance: Sum::of(sums.balance),
-            opening_balance: Sum::of(sums.opening_balance),
-            held: Sum::of(sums.held),
-            overdraft_limit: Sum::of(sums.overdraft_limit),
-            available: Sum::of(sums.available()),
-            time: (*at).into(),
-        }),
+        MemberReply::Position(it, time) => sorted(Position::of(member, it, *time)),
         MemberReply::Accounts(list) => sorted(AccountList {
             accounts: list.accounts.iter().copied().map(AccountJson::from).collect(),
             next: list.next.as_ref().map(|it| it.0.clone()),

@@ -78,6 +78,7 @@ pub(super) fn all() -> Vec<Route> {
             .types::<payments::VoidRequest, TransferResult>(),
         post("/v1/transfers/{id}/returns", FollowUpPayment, payments::give_back)
             .types::<payments::ReturnRequest, TransferResult>(),
+        get("/v1/members", ListMembers, members::list).types::<(), members::MemberList>(),
         get("/v1/members/{member}/feed", ReadFeed, pages::feed)
             .types::<pages::FeedParameters, FeedJson>(),
         get("/v1/members/{member}/position", ReadPosition, members::position)

@@ -90,6 +90,7 @@ impl Memory {
                 PaymentReply::History(history) => size_of_val(&history.steps[..]),
                 _ => 0,
             },
+            Reply::Members(list) => list.members.len() * size_of::<ledger::LivePosition>(),
             Reply::Cutoffs(cutoffs) => cutoffs.len() * CUTOFF_BYTES,
             Reply::Batch(replies) => size_of_val(&replies[..]),
             Reply::Status(it) => (it.nodes.len() + it.partitions.len()) * STATUS_ROW_BYTES,

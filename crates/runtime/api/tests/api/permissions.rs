@@ -254,6 +254,7 @@ pub fn rpcs() -> Vec<(&'static str, Vec<u8>, Option<call::Kind>)> {
         both("VoidHold", Kind::VoidHold, proto::Void { id: id(), code: String::new() }),
         both("ReturnTransfer", Kind::ReturnTransfer, give_back),
         both("GetPosition", Kind::Position, proto::PositionQuery { member: 7 }),
+        both("ListMembers", Kind::Members, proto::MembersQuery {}),
         both(
             "ListAccounts",
             Kind::Accounts,

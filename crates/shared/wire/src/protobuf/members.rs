@@ -1,7 +1,8 @@
 //! Converts a member's calls about its own accounts to and from protocol buffers.
 
 use model::{
-    Confirmation, Decline, Leg, LivePosition, MemberId, Quota, StepKey, Timestamp, Transfer,
+    Confirmation, Decline, Leg, LivePosition, MemberId, MemberList, MemberSums, Quota, StepKey,
+    Timestamp, Transfer,
 };
 use service::{AccountList, Call, Cursor, DeclineList, MemberCall, MemberReply};
 
@@ -95,14 +96,7 @@ pub(super) fn decode_confirmation(
 
 pub(super) fn encode_reply(reply: MemberReply) -> reply::Kind {
     match reply {
-        MemberReply::Position(sums, time) => reply::Kind::Position(Box::new(proto::LivePosition {
-            balance: sums.balance.to_string(),
-            opening_balance: sums.opening_balance.to_string(),
-            held: sums.held.to_string(),
-            overdraft_limit: sums.overdraft_limit.to_string(),
-            available: sums.available().to_string(),
-            time_unix_ms: time.0,
-        })),
+        MemberReply::Position(it, time) => reply::Kind::Position(encode_position(&it, time).into()),
         MemberReply::Accounts(list) => reply::Kind::Accounts(proto::AccountList {
             accounts: list.accounts.iter().map(encode_account).collect(),
             next: list.next.unwrap_or_default().0,
@@ -143,14 +137,42 @@ fn encode_decline(it: &Decline) -> proto::Decline {
     }
 }
 
-pub(super) fn decode_position(it: proto::LivePosition) -> Option<MemberReply> {
-    let sums = LivePosition {
+fn encode_position(it: &LivePosition, time: Timestamp) -> proto::LivePosition {
+    proto::LivePosition {
+        balance: it.balance.to_string(),
+        opening_balance: it.opening_balance.to_string(),
+        held: it.held.to_string(),
+        overdraft_limit: it.overdraft_limit.to_string(),
+        available: it.available().to_string(),
+        time_unix_ms: time.0,
+        status: it.status.number(),
+        net_debit: it.net_debit().to_string(),
+    }
+}
+
+fn live_position(it: &proto::LivePosition) -> Option<LivePosition> {
+    let sums = MemberSums {
         balance: it.balance.parse().ok()?,
         opening_balance: it.opening_balance.parse().ok()?,
         held: it.held.parse().ok()?,
         overdraft_limit: it.overdraft_limit.parse().ok()?,
     };
-    Some(MemberReply::Position(sums, Timestamp(it.time_unix_ms)))
+    Some(LivePosition { sums, status: Numbered::of(it.status)? })
+}
+
+pub(super) fn decode_position(it: proto::LivePosition) -> Option<MemberReply> {
+    Some(MemberReply::Position(live_position(&it)?, Timestamp(it.time_unix_ms)))
+}
+
+pub(super) fn encode_list(MemberList { members, time }: &MemberList) -> proto::MemberList {
+    let encode = |(member, it): (&MemberId, _)| (member.get().into(), encode_position(it, *time));
+    proto::MemberList { members: members.iter().map(encode).collect(), time_unix_ms: time.0 }
+}
+
+pub(super) fn decode_list(list: proto::MemberList) -> Option<MemberList> {
+    let decode = |(&member, it)| Some((u64::from(member).try_into().ok()?, live_position(it)?));
+    let members = list.members.iter().map(decode).collect::<Option<_>>()?;
+    Some(MemberList { members, time: Timestamp(list.time_unix_ms) })
 }
 
 pub(super) fn decode_accounts(list: proto::AccountList) -> Option<MemberReply> {

@@ -130,11 +130,14 @@ fn write_answer(event: &Event, bytes: &mut Vec<u8>) {
         Event::AdminOpUndecided(call, _) => append_encoded(&(5, call), bytes),
         Event::NeedsApproval(call, round) => append_encoded(&(6, call, round), bytes),
         Event::Proposal(call, answer) => append_encoded(&(7, call, answer), bytes),
-        Event::Position(call, position, time) => append_encoded(&(8, call, position, time), bytes),
+        Event::Position(call, position, time) => {
+            append_encoded(&(8, call, position.sums, time), bytes)
+        }
         Event::ChangedOwn(call, change, revision) => {
             append_encoded(&(9, call, change, revision), bytes)
         }
         Event::Paused(call, id, side) => append_encoded(&(10, call, id, side), bytes),
+        Event::Members(call, list) => append_encoded(&(11, call, list), bytes),
     }
 }
 

@@ -6,8 +6,8 @@ use meridian_ledger::OwnChange::{
     AccountClosed, AlreadyMade, Made, MemberSuspended, NotEnabled, NotYours, OverQuota, Stale,
 };
 use meridian_ledger::{
-    AccountId, Command, Confirmation, Event, LivePosition, MemberId, OwnBlock, OwnChange,
-    OwnOpening,
+    AccountId, Command, Confirmation, Event, LivePosition, MemberId, MemberStatus, MemberSums,
+    OwnBlock, OwnChange, OwnOpening,
 };
 
 use super::{NaiveLedger, balance};
@@ -30,12 +30,15 @@ impl NaiveLedger {
 
     pub(super) fn position(&self, member: MemberId) -> LivePosition {
         let own = || self.accounts.values().filter(|account| account.member == member);
-        LivePosition {
+        let sums = MemberSums {
             balance: own().map(balance).sum(),
             opening_balance: own().map(|it| i128::from(self.openings[&it.id].balance.0)).sum(),
             held: own().map(|it| self.held(it.id)).sum(),
             overdraft_limit: own().map(|it| i128::from(it.limit.get())).sum(),
-        }
+        };
+        let is_suspended = self.suspended.contains(&member);
+        let status = if is_suspended { MemberStatus::Suspended } else { MemberStatus::Active };
+        LivePosition { sums, status }
     }
 
     pub fn begin_after_loss(&mut self) {
