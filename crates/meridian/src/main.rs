@@ -60,13 +60,11 @@ fn main() {
     cores::avoid_disk_interrupt_core();
     let wants_json = || std::env::args_os().any(|word| word == "--json");
     match CommandLine::try_parse() {
-        Ok(CommandLine { json: true, command: Command::Feed(args) }) if args.follow => {
-            Report::failure(
-                "usage",
-                "--json prints one value; without it, --follow prints a line of JSON for each page",
-            )
-            .print_and_exit(true)
-        }
+        Ok(CommandLine { json: true, command }) if command.follows() => Report::failure(
+            "usage",
+            "--json prints one value; without it, --follow prints lines of JSON",
+        )
+        .print_and_exit(true),
         Ok(CommandLine { json, command }) => {
             server::allow_huge_pages(matches!(command, Command::Node(_) | Command::Standby(_)));
             let report = command.run();

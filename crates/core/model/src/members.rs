@@ -5,7 +5,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MemberId, Timestamp};
+use crate::{Cap, MemberId, Timestamp};
 
 /// How many accounts a member may open by itself, for all time, and how many it has.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -69,6 +69,18 @@ impl MemberStatus {
 pub struct LivePosition {
     pub sums: MemberSums,
     pub status: MemberStatus,
+    pub cap: Option<Cap>,
+}
+
+impl LivePosition {
+    /// How much more it may pay out or hold, if it has a cap. A lower cap or a withdrawal can make that negative.
+    pub fn headroom(&self) -> Option<i128> {
+        self.cap.map(|cap| cap.limit.wide().saturating_sub(self.net_debit()))
+    }
+
+    pub fn is_low(&self) -> Option<bool> {
+        Some(self.headroom()? < self.cap?.warn_below.wide())
+    }
 }
 
 impl Deref for LivePosition {

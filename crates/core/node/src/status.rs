@@ -181,6 +181,7 @@ pub(crate) fn status(
         out_of_space: false,
         lost_ledger: None,
         unconfirmed: Default::default(),
+        has_caps: false,
         standby: None,
         holds: Default::default(),
         warnings: Vec::new(),

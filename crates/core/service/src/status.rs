@@ -50,6 +50,9 @@ pub struct Status {
     pub unconfirmed: Unconfirmed,
     #[serde(default)]
     pub holds: OpenHolds,
+    /// Whether any member has a net debit cap, by the reporting node's replicas. Only that node's metrics use it.
+    #[serde(skip)]
+    pub has_caps: bool,
     /// The version of the ledger's rules that is in force. It is `None` at the witness, and at a node
     /// that has executed nothing yet.
     pub rules: Option<u8>,

@@ -1,5 +1,7 @@
 //! `meridian position` and `meridian declines`, and the parts of `meridian accounts` that a member uses.
 
+use std::time::Duration;
+
 use api::admin_json::time;
 use client::{BalanceAnswer, Client, OwnChangeAnswer, ReadError};
 use ledger::{AccountId, AccountReport, Decline, MemberId, StepOutcome};
@@ -9,8 +11,10 @@ use wire::{Problem, text};
 use super::feed::quoted;
 use super::lookup::report_read_error;
 use crate::arguments::{ClientArgs, SpanArgs};
-use crate::report::Report;
+use crate::report::{Report, print_json_line, remark};
 use crate::runtime::block_on;
+
+const BETWEEN_POSITIONS: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct MemberArgs {
@@ -25,6 +29,10 @@ pub struct MemberArgs {
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian position --member 7 --cluster lab/lab.json")]
 pub struct PositionArgs {
+    /// Read it every second until interrupted, and print a line of JSON at first, and whenever `low` or
+    /// `status` has changed
+    #[arg(long)]
+    pub follow: bool,
     #[command(flatten)]
     member: MemberArgs,
 }
@@ -74,10 +82,14 @@ fn report(
     })
 }
 
-pub fn position(PositionArgs { member }: PositionArgs) -> anyhow::Result<Report> {
+pub fn position(PositionArgs { follow, member }: PositionArgs) -> anyhow::Result<Report> {
+    if follow {
+        let MemberArgs { of, client } = member;
+        return block_on(follow_position(client.client()?, client.member_or(of)?))?;
+    }
     member.report(async |client, member| {
         let (sums, at) = client.position(member).await?;
-        let text = format!(
+        let mut text = format!(
             "member {member}: balance {}, held {}, available {} (overdraft limits {}) at {}\n{}, net debit {}",
             sums.balance,
             sums.held,
@@ -87,8 +99,35 @@ pub fn position(PositionArgs { member }: PositionArgs) -> anyhow::Result<Report>
             sums.status.name().replace('_', " "),
             sums.net_debit()
         );
+        if let Some((cap, headroom)) = sums.cap.zip(sums.headroom()) {
+            text += &format!(", cap {}, headroom {headroom}", cap.limit.get());
+            if sums.is_low() == Some(true) {
+                text += &format!(": LOW, below {}", cap.warn_below.get());
+            }
+        }
         Ok((MemberReply::Position(sums, at), text))
     })
+}
+
+/// It keeps trying through an outage, and ends only if the request is refused or stdout is closed.
+async fn follow_position(client: Client, member: MemberId) -> anyhow::Result<Report> {
+    let mut printed = None;
+    loop {
+        match client.position(member).await {
+            Ok((it, at)) => {
+                let news = (it.is_low(), it.status);
+                let json = api::member_json(member, &MemberReply::Position(it, at))?;
+                if printed.replace(news) != Some(news)
+                    && let Err(end) = print_json_line(&json)
+                {
+                    return Ok(end);
+                }
+            }
+            Err(error @ ReadError::NoAnswer(_)) => remark(format!("{error}; still trying")),
+            Err(refusal) => return Ok(report_read_error(refusal).could_not_run()),
+        }
+        tokio::time::sleep(BETWEEN_POSITIONS).await;
+    }
 }
 
 pub fn accounts(ListingArgs { after, rows, member }: ListingArgs) -> anyhow::Result<Report> {

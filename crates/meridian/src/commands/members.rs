@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use api::admin_json::time;
-use ledger::{Change, LivePosition, MemberId};
+use ledger::{Cap, CapAmount, Change, LivePosition, MemberId};
 use wire::text;
 
 use super::confirm_blocks;
@@ -17,6 +17,7 @@ const EXAMPLE: &str = "\
 Example:
   meridian members list --cluster lab/lab.json
   meridian members stop-debits 7 --cluster lab/lab.json
+  meridian members set-cap 7 --cap 500000 --warn-below 100000 --cluster lab/lab.json
   meridian members suspend 7 --cluster lab/lab.json
   meridian members reinstate 7 --cluster lab/lab.json
   meridian members set-quota 7 --accounts 1000 --cluster lab/lab.json";
@@ -42,6 +43,23 @@ enum Action {
     /// Let a member pay again; a suspension stays
     #[command(after_help = EXAMPLE)]
     ResumeDebits(GraveTarget),
+    /// Limit a member's net debit over all its accounts, counting its holds
+    ///
+    /// A cap may be lower than what is in use. The member then pays nobody until it has headroom again.
+    #[command(after_help = EXAMPLE)]
+    SetCap {
+        /// The greatest net debit, in minor units
+        #[arg(long, value_name = "AMOUNT", value_parser = text::cap_amount)]
+        cap: CapAmount,
+        /// Report less headroom than this as low
+        #[arg(long, value_name = "AMOUNT", value_parser = text::cap_amount, default_value = "0")]
+        warn_below: CapAmount,
+        #[command(flatten)]
+        target: GraveTarget,
+    },
+    /// Take a member's net debit cap away
+    #[command(after_help = EXAMPLE)]
+    ClearCap(GraveTarget),
     /// Stop all money moving in or out of a member's accounts; it can still read them
     #[command(after_help = EXAMPLE)]
     Suspend(KnownTarget),
@@ -122,6 +140,10 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
         Action::ConfirmBlocks(args) => confirm_blocks::run(args),
         Action::StopDebits(target) => target.submit(Change::StopDebits),
         Action::ResumeDebits(target) => target.submit(Change::ResumeDebits),
+        Action::SetCap { cap: limit, warn_below, target } => {
+            target.submit(|member| Change::SetCap(member, Cap { limit, warn_below }))
+        }
+        Action::ClearCap(target) => target.submit(Change::ClearCap),
         Action::Suspend(target) => target.submit(Change::Suspend),
         Action::Reinstate(target) => target.submit(Change::Reinstate),
         Action::SetQuota { accounts, target: Target { number, operation } } => {
@@ -136,11 +158,18 @@ fn list(client: &ClientArgs) -> anyhow::Result<Report> {
         format!("{member:>6}  {figures}{status}\n")
     };
     let row = |(member, it): (&MemberId, &LivePosition)| {
-        let figures = [it.balance, it.held, it.net_debit()].map(|it| it.to_string());
-        line(&member.to_string(), &figures, &it.status.name().replace('_', " "))
+        let sums = [it.balance, it.held, it.net_debit()].map(Some).into_iter();
+        let figures = sums.chain([it.cap.map(|cap| cap.limit.wide()), it.headroom()]);
+        let figures = Vec::from_iter(figures.map(|it| it.map_or("-".into(), |it| it.to_string())));
+        let low = if it.is_low() == Some(true) { ", LOW" } else { "" };
+        line(&member.to_string(), &figures, &(it.status.name().replace('_', " ") + low))
     };
     Ok(block_on(client.client()?.members())?.map_or_else(report_read_error, |list| {
-        let mut text = line("member", &["balance", "held", "net debit"].map(Into::into), "status");
+        let mut text = line(
+            "member",
+            &["balance", "held", "net debit", "cap", "headroom"].map(Into::into),
+            "status",
+        );
         text.extend(list.members.iter().map(row));
         Report::new(&api::members_json(&list), format!("{text}At {}", time(list.time.0)))
     }))

@@ -105,6 +105,12 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether it prints lines of JSON until it is interrupted.
+    pub fn follows(&self) -> bool {
+        matches!(self, Self::Feed(args) if args.follow)
+            || matches!(self, Self::Position(args) if args.follow)
+    }
+
     pub fn run(self) -> anyhow::Result<Report> {
         match self {
             Self::Demo(args) => demo::run(args),

@@ -25,6 +25,8 @@ pub struct Business {
     /// For each duty that has a verdict, whether the latest found something wrong.
     pub failures: Vec<(&'static str, bool)>,
     pub expiries: BTreeMap<String, Expiries>,
+    /// It is empty unless a member has a cap, and the ledger has just answered.
+    pub members: model::MemberList,
 }
 
 /// When a member's or an operator's unrevoked certificates expire, in Unix seconds.
@@ -131,7 +133,23 @@ impl Gauges {
         }
     }
 
-    fn of_business(&self, Business { duties, failures, expiries }: &Business) {
+    fn of_caps(&self, list: &model::MemberList) {
+        let help =
+            "How much more the member may pay out or hold under its net debit cap, in minor units.";
+        let headrooms = self.add("member_headroom", help, &["member"]);
+        let help = "1 if that is less than the warning level of its cap.";
+        let lows = self.add("member_low", help, &["member"]);
+        for (member, position) in &list.members {
+            if let Some((headroom, is_low)) = position.headroom().zip(position.is_low()) {
+                let member = [member.to_string()];
+                headrooms.with_label_values(&member).set(headroom as f64);
+                lows.with_label_values(&member).set(is_low.into());
+            }
+        }
+    }
+
+    fn of_business(&self, Business { duties, failures, expiries, members }: &Business) {
+        self.of_caps(members);
         let failed = self.add(
             "duty_failed",
             "1 if the latest verification, or check of the newest backup, found something wrong.",

@@ -119,6 +119,7 @@ mod tests {
                 protection: None,
                 lost_ledger: None,
                 unconfirmed: Default::default(),
+                has_caps: false,
                 holds: Default::default(),
                 warnings: Vec::new(),
                 rules: None,

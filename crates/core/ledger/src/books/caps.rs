@@ -28,6 +28,10 @@ impl Caps {
         self.by_member.get(&member).map(|&(cap, _)| cap)
     }
 
+    pub fn members(&self) -> impl Iterator<Item = MemberId> {
+        self.by_member.keys().copied()
+    }
+
     pub fn set(&mut self, member: MemberId, cap: Cap) {
         self.by_member.entry(member).or_insert((cap, 0)).0 = cap;
     }

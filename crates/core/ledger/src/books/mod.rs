@@ -222,6 +222,10 @@ impl Books {
         self.state.dedup_window.prefetch(ids);
     }
 
+    pub fn has_caps(&self) -> bool {
+        !self.state.caps.is_empty()
+    }
+
     pub fn account_count(&self) -> usize {
         self.accounts.len()
     }

@@ -38,7 +38,7 @@ impl Books {
         } else {
             MemberStatus::Active
         };
-        LivePosition { sums, status }
+        LivePosition { sums, status, cap: self.state.caps.of(member) }
     }
 
     pub(crate) fn vote_positions(&self, members: &[MemberId]) -> Vec<MemberSums> {
@@ -72,6 +72,7 @@ impl Books {
             .peekable();
         let Some(&&Shares { ref origins, time, .. }) = shares.peek() else { return };
         let restricted = self.state.suspended.iter().chain(&self.state.stopped).copied();
+        let restricted = restricted.chain(self.state.caps.members());
         let mut sums = BTreeMap::from_iter(restricted.map(|it| (it, MemberSums::default())));
         for &(member, share) in shares.flat_map(|it| &it.members) {
             let sum = sums.entry(member).or_default();

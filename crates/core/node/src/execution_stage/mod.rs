@@ -139,6 +139,7 @@ impl ExecutionStage {
             status
                 .unconfirmed
                 .add(service::Unconfirmed { operators: ledger.awaits_operators_word(), members });
+            status.has_caps |= ledger.has_caps();
             status.holds.open += ledger.hold_count() as u64;
             status.holds.overdue_ms = status.holds.overdue_ms.max(overdue);
         }

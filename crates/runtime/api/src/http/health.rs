@@ -2,6 +2,7 @@
 //! caller may use them, but only an operator's metrics say anything about individual members.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -11,10 +12,14 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use service::{Call, CallKind, DrainState, Reply, RetryReason};
 use telemetry::Business;
+use tokio::time::timeout;
 use wire::{Class, Problem};
 
 use super::{Caller, ErrorResponse, Shared, status};
 use crate::duties::Duties;
+
+/// How long a scrape waits for the members' headroom. The other metrics matter most when the ledger does not answer.
+const HEADROOM_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(JsonSchema, Serialize)]
 pub(super) struct Liveness {
@@ -69,12 +74,24 @@ pub(super) async fn metrics(
         Err(refusal) if refusal.class == Class::RateLimited => return Err(refusal.into()),
         status => status.ok(),
     };
-    let business = session.operator().is_some_and(|it| it.may_watch()).then(|| {
+    let may_watch = session.operator().is_some_and(|it| it.may_watch());
+    // The question is logged, so a ledger without caps is spared it.
+    let members = if may_watch
+        && status.as_ref().is_some_and(|it| it.has_caps && it.is_ready())
+        && let Ok(Reply::Members(list)) =
+            timeout(HEADROOM_WAIT, session.call(Call::ListMembers)).await
+    {
+        *list
+    } else {
+        Default::default()
+    };
+    let business = may_watch.then(|| {
         let duties = shared.duties.latest(&session);
         Business {
             duties: duties.into_iter().flat_map(Duties::known_times).collect(),
             failures: duties.into_iter().flat_map(Duties::failures).collect(),
             expiries: shared.callers.expiries(),
+            members,
         }
     });
     // Writing thousands of series here would hold up the transfers that share this thread.

@@ -16,7 +16,7 @@ use super::request::{self, Field, no_parameters, object, object_or_empty, string
 use super::response::{decline_reason, refusal};
 use super::{AccountJson, Caller, ErrorResponse, SMALL_BYTES_MAX};
 use crate::json::{
-    AccountNumber, Amount, Member, PageLimit, SettlementTime, Sum, Time, Uuid, sorted,
+    AccountNumber, Amount, CapAmount, Member, PageLimit, SettlementTime, Sum, Time, Uuid, sorted,
 };
 
 type Response = Result<Json<Value>, ErrorResponse>;
@@ -191,6 +191,13 @@ pub(super) struct Position {
     status: &'static str,
     /// `opening_balance` + `held` - `balance`.
     net_debit: Sum,
+    /// The net debit cap. Without one, this and the next three are null.
+    cap: Option<CapAmount>,
+    /// `cap` - `net_debit`. A lower cap or a withdrawal can make it negative.
+    headroom: Option<Sum>,
+    warn_below: Option<CapAmount>,
+    /// Whether `headroom` is less than `warn_below`.
+    low: Option<bool>,
     /// The sums include no step with a later time.
     time: SettlementTime,
 }
@@ -206,6 +213,10 @@ impl Position {
             available: Sum::of(it.available()),
             status: it.status.name(),
             net_debit: Sum::of(it.net_debit()),
+            cap: it.cap.map(|cap| cap.limit.into()),
+            headroom: it.headroom().map(Sum::of),
+            warn_below: it.cap.map(|cap| cap.warn_below.into()),
+            low: it.is_low(),
             time: time.into(),
         }
     }

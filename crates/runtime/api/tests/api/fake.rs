@@ -365,6 +365,7 @@ impl State {
             protection: None,
             lost_ledger: None,
             unconfirmed: Default::default(),
+            has_caps: false,
             standby: None,
             holds: Default::default(),
             warnings: Vec::new(),

@@ -74,8 +74,7 @@ pub(super) fn decode_change(
         change::Action::StopDebits(member) => Change::StopDebits(u64::from(member).try_into()?),
         change::Action::ResumeDebits(member) => Change::ResumeDebits(u64::from(member).try_into()?),
         change::Action::SetCap(it) => {
-            let cap = Cap { limit: it.cap.try_into()?, warn_below: it.warn_below.try_into()? };
-            Change::SetCap(u64::from(it.member).try_into()?, cap)
+            Change::SetCap(u64::from(it.member).try_into()?, decode_cap(it.cap, it.warn_below)?)
         }
         change::Action::ClearCap(member) => Change::ClearCap(u64::from(member).try_into()?),
         change::Action::Withdraw(it) => {
@@ -86,6 +85,10 @@ pub(super) fn decode_change(
         }
     };
     Ok((decode_id(&id)?, change))
+}
+
+pub(super) fn decode_cap(limit: u64, warn_below: u64) -> Result<Cap, Problem> {
+    Ok(Cap { limit: limit.try_into()?, warn_below: warn_below.try_into()? })
 }
 
 /// Decodes an optional refusal. The outer `None` means a refusal that this version does not know,

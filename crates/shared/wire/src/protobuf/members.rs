@@ -147,6 +147,12 @@ fn encode_position(it: &LivePosition, time: Timestamp) -> proto::LivePosition {
         time_unix_ms: time.0,
         status: it.status.number(),
         net_debit: it.net_debit().to_string(),
+        cap: it.cap.zip(it.headroom()).map(|(cap, headroom)| proto::CapUse {
+            cap: cap.limit.get(),
+            warn_below: cap.warn_below.get(),
+            headroom: headroom.to_string(),
+            low: it.is_low() == Some(true),
+        }),
     }
 }
 
@@ -157,7 +163,8 @@ fn live_position(it: &proto::LivePosition) -> Option<LivePosition> {
         held: it.held.parse().ok()?,
         overdraft_limit: it.overdraft_limit.parse().ok()?,
     };
-    Some(LivePosition { sums, status: Numbered::of(it.status)? })
+    let cap = it.cap.as_ref().map(|it| super::admin::decode_cap(it.cap, it.warn_below));
+    Some(LivePosition { sums, status: Numbered::of(it.status)?, cap: cap.transpose().ok()? })
 }
 
 pub(super) fn decode_position(it: proto::LivePosition) -> Option<MemberReply> {

@@ -38,7 +38,7 @@ impl NaiveLedger {
         };
         let is_suspended = self.suspended.contains(&member);
         let status = if is_suspended { MemberStatus::Suspended } else { MemberStatus::Active };
-        LivePosition { sums, status }
+        LivePosition { sums, status, cap: None }
     }
 
     pub fn begin_after_loss(&mut self) {
