@@ -62,6 +62,8 @@ fn with_full_disks_the_notes_of_limits_hold_up_no_backup_and_no_suspension() {
     }
     until(|| post("a1", "POST /v1/backup/cuts", json!({ "tag": "1" })).0 == 200);
     dir.succeed("members suspend 1 --timeout 60 --cluster lab.json");
+    dir.succeed("members stop-debits 1 --timeout 60 --cluster lab.json");
+    dir.succeed("members list --timeout 60 --cluster lab.json");
     let saved = std::fs::read_to_string(dir.cluster().nodes[0].data.join("policy")).unwrap();
     assert!(saved.matches("set_rate_limit").count() > 1_000, "they have used the blocks' ration");
 }

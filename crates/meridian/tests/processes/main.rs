@@ -50,6 +50,7 @@ mod settlement;
 mod slow_links;
 mod standby;
 mod standby_by_shell;
+mod stopped_debits;
 mod successors;
 mod supersession;
 mod unpaid;

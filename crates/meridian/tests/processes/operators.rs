@@ -81,6 +81,14 @@ fn actions(entries: &[Value]) -> Vec<&str> {
 }
 
 #[test]
+fn one_operator_limits_what_a_bank_pays_and_it_takes_two_to_allow_more() {
+    let house = House::under_the_rule();
+    house.yes("members stop-debits 7 --as alice");
+    house.takes_two(&format!("members resume-debits 7 --id {}", id(1)));
+    assert_eq!(house.yes("position 7")["status"], "active");
+}
+
+#[test]
 fn the_audit_log_has_each_act_once_with_its_sums_and_the_feed_marks_an_operators_payment() {
     let house = House::start();
     let transfer = format!("transfer --debit 1 --credit 2 --amount 30 --id {} --as alice", id(1));

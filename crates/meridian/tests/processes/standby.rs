@@ -359,11 +359,12 @@ fn a_standby_that_is_given_up_stops() {
 }
 
 /// Each is a command, and is safe to repeat.
-fn restrictions() -> [String; 6] {
+fn restrictions() -> [String; 7] {
     [
         "accounts block 1 --member 7 --revision 0".into(),
         format!("members suspend 8 --id {}", id(60)),
         format!("accounts set-limit 3 --limit 5 --id {}", id(61)),
+        format!("members stop-debits 9 --id {}", id(64)),
         "certs revoke --member 9".into(),
         "limits set 7 --reads 50".into(),
         format!("approvals on --id {}", id(62)),
@@ -387,7 +388,7 @@ fn a_restriction_acts_at_once_and_is_confirmed_only_when_a_promotion_would_keep_
         (&blocked["outcome"], &blocked["saved_at_standby"]),
         (&json!("done"), &json!(false))
     );
-    for words in &restrictions()[..5] {
+    for words in restrictions().iter().filter(|it| !it.starts_with("approvals")) {
         assert_eq!(near(words)["saved_at_standby"], false, "{words}");
     }
     assert_eq!(near("balance 1")["status"], "blocked");
@@ -403,6 +404,7 @@ fn a_restriction_acts_at_once_and_is_confirmed_only_when_a_promotion_would_keep_
     let statuses = [1, 2, 3].map(|account| far(&format!("balance {account}"))["status"].clone());
     assert_eq!(statuses, ["blocked", "suspended", "blocked"]);
     assert_eq!(far("balance 3")["overdraft_limit"], "5");
+    assert_eq!(far("position 9")["status"], "debits_stopped");
     assert_eq!(far("approvals list")["two_person"], true);
     let policy =
         https(&regions.far(), Caller::Operator, "b1", "GET /v1/policy", &Value::Null).unwrap().1;

@@ -22,6 +22,7 @@ mod receipts;
 mod replica;
 mod rules_5;
 mod rules_7;
+mod stopped_debits;
 mod times;
 mod transfers;
 mod upgrades;

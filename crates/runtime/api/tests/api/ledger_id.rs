@@ -166,6 +166,7 @@ async fn a_request_must_name_its_ledger_if_and_only_if_it_may_lift_a_restriction
     let pairs = [
         (on_account("block"), on_account("unblock")),
         (on_member("suspend"), on_member("reinstate")),
+        (on_member("stop_debits"), on_member("resume_debits")),
         (limit("0"), limit("1")),
         (quota(0), quota(1)),
         (
