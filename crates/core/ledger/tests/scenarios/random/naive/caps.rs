@@ -6,7 +6,7 @@ use meridian_ledger::DeclineReason::DebitsStopped;
 use meridian_ledger::StepAction::{Hold, Post, Void};
 use meridian_ledger::StepOutcome::{Held, Settled};
 use meridian_ledger::{
-    Account, AccountId, CallRef, Change, DeclineReason, Event, MemberId, PaymentStep, Refusal,
+    Account, AccountId, CallRef, Cap, Change, DeclineReason, Event, MemberId, PaymentStep, Refusal,
     StepOutcome, StepRequest, TransferId,
 };
 
@@ -14,8 +14,8 @@ use super::NaiveLedger;
 
 #[derive(Default)]
 pub(super) struct Caps {
-    limits: BTreeMap<MemberId, i128>,
-    stopped: BTreeSet<MemberId>,
+    pub limits: BTreeMap<MemberId, Cap>,
+    pub stopped: BTreeSet<MemberId>,
     /// What each capped member has left in the running epoch, whose credits do not count.
     headroom: BTreeMap<MemberId, i128>,
     /// The members who have used some in that epoch.
@@ -29,7 +29,7 @@ impl NaiveLedger {
         let Caps { limits, stopped, .. } = &mut self.caps;
         match change {
             _ if !self.is_newest => return Err(Refusal::NotEnabled),
-            Change::SetCap(member, cap) => _ = limits.insert(member, cap.limit.get().into()),
+            Change::SetCap(member, cap) => _ = limits.insert(member, cap),
             Change::ClearCap(member) => _ = limits.remove(&member),
             Change::StopDebits(member) => _ = stopped.insert(member),
             Change::ResumeDebits(member) => _ = stopped.remove(&member),
@@ -53,7 +53,8 @@ impl NaiveLedger {
 
     fn headroom(&self, member: MemberId) -> i128 {
         let position = self.position(member);
-        self.caps.limits[&member] - (position.opening_balance + position.held - position.balance)
+        self.caps.limits[&member].limit.wide()
+            - (position.opening_balance + position.held - position.balance)
     }
 
     /// It runs once the epoch's holds have ended.

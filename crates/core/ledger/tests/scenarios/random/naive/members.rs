@@ -36,9 +36,12 @@ impl NaiveLedger {
             held: own().map(|it| self.held(it.id)).sum(),
             overdraft_limit: own().map(|it| i128::from(it.limit.get())).sum(),
         };
-        let is_suspended = self.suspended.contains(&member);
-        let status = if is_suspended { MemberStatus::Suspended } else { MemberStatus::Active };
-        LivePosition { sums, status, cap: None }
+        let status = match [&self.suspended, &self.caps.stopped].map(|it| it.contains(&member)) {
+            [true, _] => MemberStatus::Suspended,
+            [false, true] => MemberStatus::DebitsStopped,
+            [false, false] => MemberStatus::Active,
+        };
+        LivePosition { sums, status, cap: self.caps.limits.get(&member).copied() }
     }
 
     pub fn begin_after_loss(&mut self) {
