@@ -24,4 +24,6 @@ pub enum Divergence {
     Seal(Epoch),
     #[error("an epoch number in this replica's memory is corrupt")]
     EpochNumber,
+    #[error("this replica's result for epoch {0} differs from the older release's; put that back")]
+    OlderRelease(Epoch),
 }

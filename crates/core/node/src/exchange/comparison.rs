@@ -3,16 +3,18 @@
 //! Invariant: a replica executes no message that only one other machine vouches for. A checksum cannot
 //! show that a message was computed wrongly, and a replica cannot undo one that it has executed. One corrupt
 //! machine could otherwise halt every node that it serves, or make two of them confirm a wrong receipt.
+//! One of the two must not be on trial: see `trial`.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use ledger::{Executor, PassMessage, Step};
-use replication::NodeId;
+use replication::{NodeId, NodeSet};
 use smallvec::SmallVec;
 
 use super::IN_FLIGHT_MAX;
 use crate::Time;
 use crate::message::{Delivery, Stream};
+use crate::outbox::Outbox;
 use crate::replica::Replicas;
 
 /// A peer's disputes are forgotten once it has had none for this long.
@@ -45,13 +47,17 @@ impl Comparison {
         self.disputes.get(&peer).map_or(0, |&(count, _)| count)
     }
 
+    pub fn has_disputes(&self) -> bool {
+        !self.disputes.is_empty()
+    }
+
     /// Gives the stream's receiver the messages that this delivery has confirmed.
     pub fn receive(
         &mut self,
         from: NodeId,
         delivery: Delivery,
         receiver: &mut Executor,
-        now: Time,
+        outbox: &Outbox,
     ) {
         let Delivery { stream, first, messages, checksums } = delivery;
         let Some(awaited) = receiver.awaited(stream.from) else { return };
@@ -71,7 +77,7 @@ impl Comparison {
                 }
                 for peer in [from, other] {
                     let disputes = self.disputes.entry(peer).or_default();
-                    *disputes = (disputes.0.saturating_add(1), now);
+                    *disputes = (disputes.0.saturating_add(1), outbox.now);
                 }
             }
             reports.checksums.push((from, checksum));
@@ -79,15 +85,16 @@ impl Comparison {
                 reports.message = Some((message, checksum));
             }
         }
-        held.release(stream, receiver);
+        held.release(stream, receiver, outbox);
     }
 
     /// A receipt, or this node's own replica of the sender, may have supplied the message that the held
     /// ones were waiting behind.
-    pub fn tick(&mut self, replicas: &mut Replicas, now: Time) {
-        self.disputes.retain(|_, (_, last)| now < *last + DISPUTES_EXPIRE_AFTER);
+    pub fn tick(&mut self, replicas: &mut Replicas, outbox: &Outbox) {
+        self.disputes.retain(|_, (_, last)| outbox.now < *last + DISPUTES_EXPIRE_AFTER);
         self.streams.retain(|&stream, held| {
-            replicas.get_mut(&stream.to).map(|it| held.release(stream, it.executor_mut())).is_some()
+            let receiver = replicas.get_mut(&stream.to);
+            receiver.map(|it| held.release(stream, it.executor_mut(), outbox)).is_some()
         });
     }
 }
@@ -105,10 +112,12 @@ impl Held {
         self.steps.get_mut(place)
     }
 
-    fn release(&mut self, stream: Stream, receiver: &mut Executor) {
+    fn release(&mut self, stream: Stream, receiver: &mut Executor, outbox: &Outbox) {
+        let on_trial = outbox.trial.of(stream.from);
         while let Some(step) = receiver.awaited(stream.from) {
             self.begin_at(step);
-            let Some(message) = self.steps.front_mut().and_then(Reports::take_confirmed) else {
+            let Some(message) = self.steps.front_mut().and_then(|it| it.take_confirmed(on_trial))
+            else {
                 return;
             };
             receiver.receive(stream.from, step, message);
@@ -117,8 +126,11 @@ impl Held {
 }
 
 impl Reports {
-    fn take_confirmed(&mut self) -> Option<PassMessage> {
-        let senders = |checksum| self.checksums.iter().filter(|it| it.1 == checksum).count();
-        self.message.take_if(|it| senders(it.1) >= 2).map(|(message, _)| message)
+    fn take_confirmed(&mut self, on_trial: NodeSet) -> Option<PassMessage> {
+        let is_confirmed = |checksum| {
+            let mut senders = self.checksums.iter().filter(|it| it.1 == checksum);
+            senders.clone().count() >= 2 && senders.any(|it| !on_trial.has(it.0))
+        };
+        self.message.take_if(|it| is_confirmed(it.1)).map(|(message, _)| message)
     }
 }

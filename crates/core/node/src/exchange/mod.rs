@@ -94,12 +94,12 @@ impl Exchange {
         from: NodeId,
         delivery: Delivery,
         replicas: &mut Replicas,
-        now: Time,
+        outbox: &Outbox,
     ) {
         if !delivery.is_intact() {
             tracing::warn!(peer = from.0, "dropped a corrupt message; check both machines' memory");
         } else if let Some(replica) = replicas.get_mut(&delivery.stream.to) {
-            self.comparison.receive(from, delivery, replica.executor_mut(), now);
+            self.comparison.receive(from, delivery, replica.executor_mut(), outbox);
         }
     }
 
@@ -144,7 +144,7 @@ impl Exchange {
                 subscription.next = subscription.awaited;
             }
         }
-        self.comparison.tick(replicas, outbox.now);
+        self.comparison.tick(replicas, outbox);
         let may_outrun = is_the_only_whole_machine(outbox.me, replicator);
         replicas.values_mut().for_each(|replica| replica.may_outrun_its_peers = may_outrun);
         let changed = self.choose_nearest(replicas, replicator, outbox);
@@ -196,6 +196,9 @@ impl Exchange {
             let candidates = by_distance.iter().filter_map(|&node| Some((node, sent_by(node)?)));
             frontier.push(candidates.clone().map(|(_, sent)| sent).max().unwrap_or_default());
 
+            let on_trial = outbox.trial.of(partition);
+            // All on trial may have the same mistake, so their counts of disputes say nothing.
+            let suspected = if self.comparison.has_disputes() { on_trial } else { NodeSet::EMPTY };
             let drawbacks = |&(node, sent): &(NodeId, Step)| {
                 // A replica must be further ahead to be chosen than to be kept, so that one whose
                 // lag is near the limit is not chosen and dropped in turn.
@@ -205,7 +208,7 @@ impl Exchange {
                 (
                     // If all but one are behind, a checker that has stopped must not be preferred.
                     is_behind.then_some(Reverse(sent)),
-                    self.comparison.disputes_of(node),
+                    if suspected.has(node) { u32::MAX } else { self.comparison.disputes_of(node) },
                     !replicator.is_listening(node, group(partition)),
                     node != me && replicator.drain_state(node) > DrainState::Serving,
                 )
@@ -213,7 +216,9 @@ impl Exchange {
             let chosen = candidates.clone().min_by_key(drawbacks).map(|(node, _)| node);
             if chosen != Some(me) {
                 let others = candidates.clone().filter(|it| it.0 != me && Some(it.0) != chosen);
-                self.checkers.extend(others.min_by_key(drawbacks).map(|it| (partition, it.0)));
+                let is_unable = |it| on_trial.has(it) && chosen.is_some_and(|it| on_trial.has(it));
+                let checker = others.min_by_key(|it| (is_unable(it.0), drawbacks(it)));
+                self.checkers.extend(checker.map(|it| (partition, it.0)));
             }
             outbox.running[partition.index()] = candidates.clone().map(|(node, _)| node).collect();
             let fit = candidates.filter(|it| drawbacks(it) == (None, 0, false, false));
@@ -299,7 +304,9 @@ fn leaders_to_confirm(
     let leader_if_nearest = |&partition: &PartitionId| {
         let leader = outbox.leader(partition).filter(|&it| it != outbox.me)?;
         let others = replicator.topology().replicas_by_distance(leader, group(partition));
-        let is_fit = |&it: &NodeId| it != leader && replicator.is_caught_up(it, group(partition));
+        let unable = outbox.trial.unable_to_confirm(leader, partition).with(leader);
+        let is_fit =
+            |&it: &NodeId| !unable.has(it) && replicator.is_caught_up(it, group(partition));
         (others.into_iter().find(is_fit)? == outbox.me).then_some(leader)
     };
     replicas.keys().filter_map(leader_if_nearest).collect()

@@ -131,7 +131,7 @@ impl ExecutionStage {
             }
             Message::Deliveries(deliveries) => {
                 for delivery in deliveries {
-                    self.exchange.receive_delivery(from, delivery, replicas, outbox.now);
+                    self.exchange.receive_delivery(from, delivery, replicas, outbox);
                 }
             }
             Message::Progress(progress, clock) => {

@@ -12,7 +12,7 @@ mod poll;
 use std::sync::Arc;
 
 use ledger::{BackupCut, Epoch, Executor, Partition, PartitionId, Rules, Timestamp};
-use replication::{Overview, Topology};
+use replication::{NodeSet, Overview, Topology};
 use service::Status;
 
 use self::gateway_link::GatewayLink;
@@ -183,9 +183,19 @@ impl ExecutionStage {
         self.clocks.note_synchronization(is_synchronized);
     }
 
+    /// Says which nodes run each release, oldest first: see `trial`. Call it after each change, and before the
+    /// poll that follows a message from the changed node.
+    pub fn note_releases(&mut self, releases: Vec<NodeSet>) {
+        self.outbox.trial.note_releases(releases);
+    }
+
     /// Reports how long the caller has just spent in this stage, which has no clock to tell.
     pub fn note_turn(&mut self, took: Time) {
         self.utilisation.note_turn(took);
+    }
+
+    pub fn topology(&self) -> &Topology {
+        self.replicator.topology()
     }
 
     pub fn ledger_id(&self) -> u128 {

@@ -12,6 +12,7 @@ use crate::disk::Job;
 use crate::gateway_handover::GatewayNews;
 use crate::handover::Order;
 use crate::replica::{self, Halt, Replica};
+use crate::trial::Roll;
 use crate::{Effect, Message, Query, Time, ToReplication, group};
 
 /// How much of the stage a poll runs.
@@ -63,6 +64,7 @@ impl ExecutionStage {
     fn iterate(&mut self, now: Time, wall_clock: Timestamp, scope: Scope) -> Result<(), Halt> {
         (self.outbox.now, self.outbox.wall_clock) = (now, wall_clock);
         self.read_clocks();
+        self.review_trial();
         match scope {
             Scope::Intake => self.check_memory()?,
             Scope::Full => {
@@ -109,6 +111,20 @@ impl ExecutionStage {
         let serves_alone = self.replicator.grant_holder().map(Location::Site) == Some(location);
         self.clocks.note_sites(topology.at(location), !serves_alone);
         self.clocks.note_own(me, self.outbox.wall_clock, self.outbox.now);
+    }
+
+    fn review_trial(&mut self) {
+        let Self { config, replicator, outbox, .. } = self;
+        if !outbox.trial.is_mixed() {
+            return;
+        }
+        for partition in config.placement.all() {
+            let replicas: NodeSet =
+                replicator.topology().replicas(group(partition)).into_iter().collect();
+            let alive = replicas.those(|it| replicator.is_alive(it));
+            let caught_up = replicas.those(|it| replicator.is_caught_up(it, group(partition)));
+            outbox.trial.review(partition, Roll { replicas, alive, caught_up }, outbox.now);
+        }
     }
 
     fn check_steps(&mut self) {

@@ -89,6 +89,7 @@ pub(crate) struct Outbox {
     pub further: Vec<Vec<NodeId>>,
     /// For each partition, all the replicas that report their progress.
     pub running: Vec<NodeSet>,
+    pub trial: crate::trial::Trial,
     /// Whether some partitions are on other machines, so that each epoch waits for hops between those.
     pub is_apart: bool,
     /// Whether the gateway must log nothing that would be kept for ever: see `reserve`.
@@ -121,6 +122,7 @@ impl Outbox {
             nearest: vec![None; partitions],
             further: vec![Vec::new(); partitions],
             running: vec![NodeSet::EMPTY; partitions],
+            trial: Default::default(),
             is_apart: false,
             is_out_of_space: false,
             doubt: None,

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a leader logs a receipt only once another replica has reported the same digest.
 //! Otherwise a leader with corrupt memory would make its result the truth, and every healthy replica
-//! would stop.
+//! would stop. One of the two must not be on trial: see `trial`.
 //!
 //! Invariant: a leader logs nothing while another replica contradicts it and none confirms it. One
 //! of the two is giving its clients wrong answers, and would otherwise give more.
@@ -10,13 +10,15 @@
 use std::collections::BTreeMap;
 
 use ledger::{Divergence, Epoch, ExecutionDigest, Executor};
-use replication::NodeId;
+use replication::{NodeId, NodeSet};
 
 use crate::Time;
 
 #[derive(Debug, Default)]
 pub(super) struct Confirmations {
-    /// The latest epoch after which another replica had the same digest.
+    /// For each replica, the latest epoch after which it had the same digest.
+    agreed: BTreeMap<NodeId, Epoch>,
+    /// The latest of those, among the replicas that can confirm this one now.
     confirmed: Epoch,
     /// For each replica that is ahead of this one, a report that cannot be compared yet, and when
     /// it arrived.
@@ -56,18 +58,23 @@ impl Confirmations {
     }
 
     /// Compares the reports for the epochs that have finished here.
-    pub fn compare(&mut self, executor: &Executor, now: Time) {
+    pub fn compare(&mut self, executor: &Executor, ignored: NodeSet, now: Time) {
         let (finished, before) = (executor.partition().epoch(), self.confirmed);
         for (peer, (epoch, digest, _)) in
             self.early.extract_if(.., |_, report| report.0 <= finished)
         {
             match executor.digest_at(epoch) {
-                Some(own) if own == digest => self.confirmed = self.confirmed.max(epoch),
+                Some(own) if own == digest => {
+                    let agreed = self.agreed.entry(peer).or_default();
+                    *agreed = epoch.max(*agreed);
+                }
                 Some(_) => _ = self.contradicted.insert(peer, epoch),
                 // The epoch's receipt has committed, and has been compared instead.
                 None => {}
             }
         }
+        let counted = self.agreed.iter().filter(|(peer, _)| !ignored.has(**peer));
+        self.confirmed = counted.map(|(_, &epoch)| epoch).max().unwrap_or_default();
         let agreed = self.confirmed.max(executor.receipted());
         self.contradicted.retain(|_, epoch| *epoch > agreed);
         let since = self.unconfirmed_since.filter(|_| self.confirmed == before);
@@ -78,7 +85,20 @@ impl Confirmations {
     ///
     /// Two are not always enough. They may both have taken a message from one corrupt sender, and
     /// their reports may arrive before those of the healthy replicas.
-    pub fn check_majority(&self, working: impl FnOnce() -> usize) -> Result<(), Divergence> {
+    ///
+    /// Two are enough against a replica that is on trial, and those on trial outvote no other by themselves.
+    pub fn check_majority(
+        &self,
+        me: NodeId,
+        on_trial: NodeSet,
+        working: impl FnOnce() -> usize,
+    ) -> Result<(), Divergence> {
+        let mut older = self.contradicted.iter().filter(|(peer, _)| !on_trial.has(**peer));
+        match (on_trial.has(me), older.next(), older.next()) {
+            (true, _, Some((_, &epoch))) => return Err(Divergence::OlderRelease(epoch)),
+            (false, None, _) => return Ok(()),
+            _ => {}
+        }
         match self.contradicted.values().nth(1) {
             Some(&epoch) if 2 * self.contradicted.len() > working() => {
                 Err(Divergence::Outvoted(epoch))
