@@ -41,6 +41,11 @@ def test_every_file_has_its_checksum(release: Path) -> None:
     assert set(checked) == {f"{file.name}: OK" for file in release.iterdir()} - {"SHA256SUMS: OK"}
 
 
+def test_every_package_has_the_number_of_the_release(release: Path) -> None:
+    number = only(release, "*.debug").name.split("-")[1]
+    assert [file.name for file in release.iterdir() if number not in file.name] == ["SHA256SUMS"]
+
+
 def test_the_installed_program_creates_a_cluster_and_sets_a_machine_up(release: Path, tmp_path: Path) -> None:
     result = install(release, tmp_path)
     assert result.returncode == 0, result.stderr

@@ -9,10 +9,15 @@ const COMMIT: &str = env!("MERIDIAN_COMMIT");
 pub fn text() -> String {
     [
         format!("{RELEASE} (commit {COMMIT})"),
-        format!("data format    {} (migrates from {})", store::FORMAT, store::OLDEST_FORMAT),
+        format!("data format    {} (migrates from {})", store::NEWEST_FORMAT, store::OLDEST_FORMAT),
         format!("backup format  {} (also restores {})", backup::FORMAT, backup::UNSIGNED_FORMAT),
-        format!("peer protocol  {}", server::PROTOCOL.writes),
-        format!("ledger rules   {} to {}", Rules::V1, Rules::NEWEST),
+        format!("peer protocol  {}", Rules::NEWEST.protocol()),
+        format!(
+            "ledger rules   {} to {} (serves from {})",
+            Rules::V1,
+            Rules::NEWEST,
+            Rules::OLDEST_SERVED
+        ),
     ]
     .join("\n")
 }
@@ -21,9 +26,10 @@ pub fn json() -> Value {
     json!({
         "release": RELEASE,
         "commit": COMMIT,
-        "data_format": store::FORMAT,
+        "data_format": store::NEWEST_FORMAT,
         "backup_format": backup::FORMAT,
-        "peer_protocol": server::PROTOCOL.writes,
+        "peer_protocol": Rules::NEWEST.protocol(),
+        "oldest_served_rules": Rules::OLDEST_SERVED,
         "newest_rules": Rules::NEWEST,
     })
 }

@@ -1,5 +1,8 @@
 //! The version of the rules by which a ledger executes its logs, and the switch to a later one.
 //!
+//! From 9 on it is the only version number. The data format and the peers' protocol follow from it, and each disk
+//! stores the latest that it has met. CONTRIBUTING.md says which of the two gates a change.
+//!
 //! A release keeps every earlier version of the rules, because it replays entries whose receipts an
 //! earlier release logged. Code that changes what an entry does therefore asks for the version first:
 //! `if self.rules() >= Rules::V2`. The ledger's `split` must not ask, since it runs an epoch ahead.
@@ -21,7 +24,7 @@ use serde::{Deserialize, Serialize};
 #[serde(try_from = "u8")]
 pub struct Rules(u8);
 
-/// To add a version, add its constant, make it the newest, and describe it in docs/upgrading.md.
+/// To add a version, follow "Changing a format or a rule" in CONTRIBUTING.md.
 impl Rules {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
@@ -51,6 +54,21 @@ impl Rules {
 
     /// The rules that let the house limit what a member pays, without suspending it.
     pub const RISK: Self = Self::V9;
+
+    /// The format of a data directory that has reached this version, which must be 9 or later.
+    pub const fn data_format(self) -> u8 {
+        self.0 + 13
+    }
+
+    /// The protocol that a machine with such a directory speaks to its peers.
+    pub const fn protocol(self) -> u8 {
+        self.0 + 11
+    }
+
+    /// The versions under which this release serves, oldest first.
+    pub fn served() -> impl Iterator<Item = Self> {
+        (Self::OLDEST_SERVED.0..=Self::NEWEST.0).map(Self)
+    }
 
     pub const fn get(self) -> u8 {
         self.0

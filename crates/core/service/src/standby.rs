@@ -38,6 +38,8 @@ pub struct StandbyReport {
     pub saved_policy: Option<u32>,
     /// When the first of its certificates expires, in Unix seconds.
     pub expires: Option<i64>,
+    /// The newest rules that its release knows.
+    pub newest_rules: u8,
 }
 
 /// The end of one stable epoch.
@@ -99,6 +101,8 @@ pub struct StandbyMachine {
     pub stopped: Option<StandbyStop>,
     /// When the first of its certificates expires, in Unix seconds.
     pub expires: Option<i64>,
+    /// The newest rules that its release knows.
+    pub newest_rules: u8,
 }
 
 impl StandbyStatus {

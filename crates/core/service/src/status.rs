@@ -152,12 +152,20 @@ impl Status {
 
     /// Why the ledger may not switch to these rules yet, if some machine might not follow.
     pub fn obstacle_to_rules(&self, rules: u8) -> Option<String> {
+        let too_old =
+            |name: &str| format!("{name} runs a release that does not know rules {rules}");
         let obstacle = |NodeStatus { name, up, newest_rules, .. }: &NodeStatus| match up {
             false => Some(format!("{name} is down; start, replace or remove it")),
-            true => (*newest_rules < Some(rules))
-                .then(|| format!("{name} runs a release that does not know rules {rules}")),
+            true => (*newest_rules < Some(rules)).then(|| too_old(name)),
         };
-        self.nodes.iter().filter_map(obstacle).reduce(|all, next| format!("{all}. {next}"))
+        let far = self.standby.iter().flat_map(|it| &it.machines);
+        let far = far.filter(|it| it.newest_rules < rules);
+        let far = far.map(|it| too_old(&format!("{} of the standby", it.name)));
+        self.nodes
+            .iter()
+            .filter_map(obstacle)
+            .chain(far)
+            .reduce(|all, next| format!("{all}. {next}"))
     }
 
     /// Whether every partition commits in both sites, however slowly.

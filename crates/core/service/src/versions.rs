@@ -6,11 +6,12 @@
 
 use std::fmt;
 
+use model::Rules;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-/// The release number of this program.
-pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+/// The release number of this program. Its first part is the newest version that it knows.
+pub const RELEASE: &str = "9.0.0";
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct Versions {
@@ -20,6 +21,12 @@ pub struct Versions {
 }
 
 impl Versions {
+    /// Those of this release, on a disk that has reached this version.
+    pub const fn at(version: Rules) -> Self {
+        let (reads_from, reads_to) = (Rules::OLDEST_SERVED.protocol(), Rules::NEWEST.protocol());
+        Self { writes: version.protocol(), reads_from, reads_to }
+    }
+
     pub const fn only(version: u8) -> Self {
         Self { writes: version, reads_from: version, reads_to: version }
     }
@@ -48,6 +55,12 @@ impl fmt::Display for Versions {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_release_is_numbered_by_its_newest_version_and_serves_under_two_at_most() {
+        assert!(RELEASE.starts_with(&format!("{}.", Rules::NEWEST)), "{RELEASE}");
+        assert!(Rules::served().count() <= 2);
+    }
 
     #[test]
     fn a_change_of_format_can_be_rolled_out_only_through_the_release_that_learnt_to_read_it() {

@@ -101,31 +101,3 @@ fn the_version_names_the_commit_and_the_formats() {
     assert_eq!([&version["data_format"], &version["newest_rules"]], [store::FORMAT, NEWEST]);
     assert!(version["commit"].as_str().is_some_and(|commit| !commit.is_empty()));
 }
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "a new protocol needs a full stop")]
-    fn a_peer_that_knows_only_the_previous_protocol_is_let_in() {
-        let dir = TestDir::with_lab();
-        dir.succeed("lab stop a1 --dir .");
-        let is_let_in = greet_as_release(&dir, "earlier", |ours| [ours - 1; 3], Rules::NEWEST);
-        assert!(is_let_in, "a new protocol needs a full stop");
-    }
-
-    /// A release refuses every format but its own.
-    #[test]
-    #[should_panic(expected = "the earlier release cannot be put back")]
-    fn a_disk_keeps_its_earlier_format_until_the_rules_are_switched() {
-        let dir = thaw("d1827beb/young.tar.xz");
-        let format = || {
-            let identity =
-                std::fs::read_to_string(dir.path().join("nodes/a1/data/identity")).unwrap();
-            identity.lines().find(|it| it.starts_with("meridian-format ")).unwrap().to_owned()
-        };
-        let earlier = format();
-        dir.succeed("lab up --dir .");
-        assert_eq!(format(), earlier, "the earlier release cannot be put back");
-    }
-}

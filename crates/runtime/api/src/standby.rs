@@ -148,6 +148,7 @@ impl StandbyLink {
             lag_ms: report.position.as_ref().map(|position| now_ms.saturating_sub(position.time.0)),
             stopped: report.stopped,
             expires: report.expires,
+            newest_rules: report.newest_rules,
         };
         let is_witness =
             status.nodes.iter().any(|node| node.name == status.seen_by && node.site == "witness");

@@ -34,6 +34,8 @@ pub(crate) struct ExecutionLoop {
     peers: Peers,
     /// The policy that the stage was last told of.
     followed: Arc<Policy>,
+    /// The version of the topology by whose IDs it was last told the releases.
+    releases_told_for: Option<u64>,
     /// When to ask whether the clock is synchronized. Once it has been, nobody is asked again.
     ask_clock_at: Time,
     /// These two are empty between turns, and are kept for their memory.
@@ -64,6 +66,7 @@ impl ExecutionLoop {
             standby,
             peers,
             followed: Arc::default(),
+            releases_told_for: None,
             ask_clock_at: Time::ZERO,
             work: Vec::new(),
             effects: Vec::new(),
@@ -92,6 +95,7 @@ impl ExecutionLoop {
             return Ok(());
         }
         self.follow_policy();
+        self.follow_releases();
         self.watch_the_clock(now);
         if has_input && self.stage.has_epochs_to_execute() {
             self.iterate(Scope::Intake)?;
@@ -103,7 +107,6 @@ impl ExecutionLoop {
             let groups = topology.iter().flat_map(|it| it.groups());
             groups.filter_map(|it| self.stage.executor(ledger::PartitionId(it.0))).collect()
         });
-        self.peers.0.releases.require(self.stage.known_rules());
         self.stage.note_turn(self.started.elapsed() - now);
         Ok(())
     }
@@ -145,6 +148,14 @@ impl ExecutionLoop {
         }
     }
 
+    fn follow_releases(&mut self) {
+        let (releases, topology) = (&self.peers.0.releases, self.stage.topology());
+        let is_new = self.releases_told_for.replace(topology.version()) != Some(topology.version());
+        if releases.take_news() || is_new {
+            self.stage.note_releases(releases.by_age(topology));
+        }
+    }
+
     /// Polls the stage and carries out its effects. Most ID lookups are answered from memory, so
     /// their results are fed back at once instead of in the next turn.
     fn iterate(&mut self, mut scope: Scope) -> Result<()> {
@@ -157,6 +168,7 @@ impl ExecutionLoop {
             if let Some(batch) = self.stage.poll(now, wall_clock, scope, &mut self.effects) {
                 self.inboxes.replication.push(Arrival::Batch(batch));
             }
+            self.stage.known_rules().into_iter().for_each(|it| self.store.raise_version(it));
             let findings = self.carry_out()?;
             if findings.is_empty() {
                 break;

@@ -4,11 +4,12 @@
 //! are refused, and the core never hears of them.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use ledger::Rules;
-use service::{DrainState, Status};
+use replication::{NodeSet, Topology};
+use service::{DrainState, RELEASE, Status};
 
 use crate::handshake::Release;
 
@@ -16,26 +17,52 @@ use crate::handshake::Release;
 pub(crate) struct Releases {
     /// Only peers with a node's certificate get in, which bounds it.
     by_name: Mutex<BTreeMap<String, Release>>,
-    rules: AtomicU8,
+    has_news: AtomicBool,
+    version: AtomicU8,
 }
 
 impl Releases {
-    /// The rules that every peer's release must know, or 0 until this node has executed something.
-    pub fn rules(&self) -> u8 {
-        self.rules.load(Relaxed)
+    /// This disk's stored version, which every peer's release must know.
+    pub fn version(&self) -> Rules {
+        self.version.load(Relaxed).try_into().unwrap_or(Rules::OLDEST_SERVED)
     }
 
-    pub fn require(&self, rules: Option<Rules>) {
-        self.rules.fetch_max(rules.map_or(0, Rules::get), Relaxed);
+    pub fn note_stored(&self, version: Rules) {
+        self.version.store(version.get(), Relaxed);
+    }
+
+    /// Notes that the peer's disk has reached this version since its handshake.
+    pub fn note_raised(&self, peer: &str, version: Rules) {
+        self.lock()
+            .get_mut(peer)
+            .into_iter()
+            .for_each(|it| it.protocol.writes = version.protocol());
+    }
+
+    /// Says once that a peer's release has changed.
+    pub fn take_news(&self) -> bool {
+        self.has_news.swap(false, Relaxed)
+    }
+
+    /// The nodes that run each release, oldest first. One of which nothing is known counts as running this one.
+    pub fn by_age(&self, topology: &Topology) -> Vec<NodeSet> {
+        let (known, mut all) = (self.lock(), BTreeMap::<_, NodeSet>::new());
+        for node in topology.nodes().filter(|&it| it != topology.witness()) {
+            let name = known.get(topology.name(node)).map_or(RELEASE, |it| &it.name);
+            let nodes = all.entry(semver::Version::parse(name).ok()).or_default();
+            *nodes = nodes.with(node);
+        }
+        all.into_values().collect()
     }
 
     pub fn note(&self, peer: &str, release: &Release) {
         if self.lock().insert(peer.to_owned(), release.clone()).as_ref() == Some(release) {
             return;
         }
-        match release.mismatch(self.rules()) {
+        self.has_news.store(true, Relaxed);
+        match release.mismatch(self.version()) {
             Some(why) => tracing::error!(event = "incompatible", "refusing {peer}: {why}"),
-            None if *release != Release::own() => {
+            None if release.name != RELEASE => {
                 tracing::info!("{peer} runs release {}", release.name)
             }
             None => {}
@@ -50,9 +77,9 @@ impl Releases {
     pub fn add_to(&self, status: &mut Status) {
         let releases = self.lock();
         for node in &mut status.nodes {
-            let own = (node.name == status.seen_by).then(Release::own);
+            let own = (node.name == status.seen_by).then(|| Release::own(self.version()));
             let Some(release) = own.or_else(|| releases.get(&node.name).cloned()) else { continue };
-            if let Some(why) = release.mismatch(self.rules()).filter(|_| !node.up) {
+            if let Some(why) = release.mismatch(self.version()).filter(|_| !node.up) {
                 status
                     .waiting_for
                     .insert(0, format!("{} to run a release that fits: {why}", node.name));

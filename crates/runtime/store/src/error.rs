@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use ledger::UnknownFormat;
 
-use crate::data_dir::{FORMAT, OLDEST_FORMAT};
+use crate::data_dir::{FORMAT, NEWEST_FORMAT, OLDEST_FORMAT};
 
 /// Says what is wrong and what to do about it.
 #[derive(Debug, thiserror::Error)]
@@ -69,12 +69,13 @@ pub enum Error {
     Layout { dir: PathBuf, found: String, expected: String },
     #[error(
         "the data directory {dir} has format {found}, and this release knows formats {OLDEST_FORMAT} to \
-         {FORMAT}; nothing was changed, so run the release that wrote it"
+         {NEWEST_FORMAT}; nothing was changed, so run the release that wrote it"
     )]
     Format { dir: PathBuf, found: String },
     #[error(
         "the data directory {dir} has format {found}, and this release needs {FORMAT}; nothing was changed. \
-         Convert it with `meridian migrate --cluster FILE --name NODE --data {dir}`, as docs/upgrading.md says"
+         It cannot serve beside the release that wrote that, so put that one back, or stop every machine \
+         and convert each with `meridian migrate --cluster FILE --name NODE --data {dir}`, as docs/upgrading.md says"
     )]
     NeedsMigration { dir: PathBuf, found: u8 },
     #[error(

@@ -67,6 +67,11 @@ impl StandbyDir {
         self.0.data_dir.set_identity(identity, false)
     }
 
+    /// Call it before storing anything of a cut that has these rules.
+    pub fn raise_version(&self, to: ledger::Rules) -> io::Result<()> {
+        self.0.data_dir.raise_version(to)
+    }
+
     /// Removes what only a node has, such as the checkpoints of a promotion that was not finished.
     pub fn remove_files_of_node(&self) -> io::Result<()> {
         let kept = [OWN, "identity", "archive", "index", "damaged", "lost+found"];

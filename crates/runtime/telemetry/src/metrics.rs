@@ -71,7 +71,7 @@ impl Gauges {
             .find(|node| node.name == status.seen_by)
             .map_or("", |node| &node.site);
         self.add("node_info", "This node and its version.", &["node", "site", "version"])
-            .with_label_values(&[&status.seen_by, site, env!("CARGO_PKG_VERSION")])
+            .with_label_values(&[&status.seen_by, site, service::RELEASE])
             .set(1.0);
         self.one("ready", "1 if /readyz succeeds.", status.is_ready().into());
         self.one(

@@ -159,8 +159,16 @@ fn tell_every_data_node(
     let site = ["1", "2", "3"].map(|number| format!("{}{number}", &machine[..1]));
     let neighbours = site.into_iter().filter(|it| it != machine).collect();
     let ((standby, saved_policy, expires), machine) = (Default::default(), machine.to_owned());
-    let report =
-        StandbyReport { standby, machine, neighbours, position, stopped, saved_policy, expires };
+    let report = StandbyReport {
+        standby,
+        machine,
+        neighbours,
+        position,
+        stopped,
+        saved_policy,
+        expires,
+        newest_rules: ledger::Rules::NEWEST.get(),
+    };
     for node in data_nodes(world).iter() {
         world.give(node, Input::StandbyReport(report.clone().into()));
     }

@@ -205,6 +205,7 @@ impl Sources {
         }
         let fetch_part = |(source, id): (&mut Source, _)| source.part(id, epoch);
         let cut = Cut(side_by_side(self.partitions.iter_mut().zip(ids.clone()), fetch_part)?);
+        books.dir.raise_version(cut.0[0].rules())?;
         let archives = books.archives.clone();
         let sources = self.partitions.iter_mut().zip(ids).map(|(source, id)| {
             let (archive, own_end) = (&archives[id.index()], own_ends[id.index()]);

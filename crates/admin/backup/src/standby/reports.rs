@@ -151,6 +151,7 @@ impl Machine {
             let stopped = if let Some(Halt::Check(stop)) = halt { Some(stop) } else { None };
             match client
                 .report(&StandbyReport {
+                    newest_rules: ledger::Rules::NEWEST.get(),
                     standby: self.cluster.id,
                     machine: me.name.clone(),
                     neighbours: neighbours.clone(),

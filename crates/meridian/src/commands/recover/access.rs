@@ -217,7 +217,7 @@ pub fn call_through_shell<T: DeserializeOwned>(
 
 /// Two programs with one version number may still read a data directory differently.
 pub fn release() -> String {
-    format!("{} for data format {}", service::RELEASE, store::FORMAT)
+    format!("{} for data format {}", service::RELEASE, store::NEWEST_FORMAT)
 }
 
 /// The command makes the plan, so it must understand all that this machine may have logged. A later one does.

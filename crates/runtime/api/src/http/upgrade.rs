@@ -48,6 +48,11 @@ pub(super) async fn upgrade(
 
     let (started, mut view) = (Instant::now(), status(session.clone()).await?);
     let before = view.rules;
+    // An earlier `meridian upgrade` would report success, and the operator would take the upgrade for finished.
+    if rules < Rules::NEWEST && before == Some(wanted) {
+        let why = format!("it knows rules {}; run the command of its release", Rules::NEWEST);
+        return Err(refused(why).into());
+    }
     if before < Some(wanted) {
         view.obstacle_to_rules(wanted).map_or(Ok(()), |why| Err(refused(why)))?;
         backend.upgrade(Upgrade { rules, attribution: Some(session.attribution()) });

@@ -2,7 +2,7 @@
 
 use ledger::Rules;
 use serde_json::json;
-use service::{Caller, NodeStatus, Status};
+use service::{Caller, NodeStatus, StandbyMachine, StandbyStatus, Status};
 
 use crate::Connection;
 use crate::fake::World;
@@ -24,6 +24,19 @@ async fn refusal_beside_a_witness(up: bool, newest_rules: u8) -> Option<String> 
     // The fake never switches, so a request that is let through ends with an unknown outcome.
     assert!(code == 503 || code == 409 && answer["reason"] == "upgrade_refused", "{answer}");
     (code == 409).then(|| answer["message"].to_string())
+}
+
+#[tokio::test]
+async fn a_standby_that_could_not_follow_is_an_obstacle_too() {
+    let world = World::start();
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let mut status: Status = serde_json::from_value(operator.get("/v1/status").await.1).unwrap();
+    status.nodes[0].newest_rules = Some(NEWEST);
+    let (name, (id, is_obsolete, lag_ms, stopped, expires)) = ("a2".into(), Default::default());
+    let machine = StandbyMachine { name, lag_ms, stopped, expires, newest_rules: NEWEST - 1 };
+    status.standby = Some(StandbyStatus { id, is_obsolete, machines: vec![machine] });
+    assert!(status.obstacle_to_rules(NEWEST).is_some_and(|it| it.starts_with("a2 of the standby")));
+    assert_eq!(status.obstacle_to_rules(NEWEST - 1), None);
 }
 
 #[tokio::test]
