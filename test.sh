@@ -115,7 +115,7 @@ prepare_release() {
 
 # Maven does not lock its repository, so this part does not share the `java` part's.
 test_release() {
-  MAVEN_OPTS="${MAVEN_OPTS:-} -Dmaven.repo.local=target/tools/maven-release" \
+  MAVEN_OPTS="${MAVEN_OPTS:-} -Dmaven.repo.local=target/tools/maven-release" MERIDIAN_LAB=$MERIDIAN \
     python -m pytest testing/e2e/test_release.py
 }
 

@@ -2,7 +2,7 @@
 # Builds the program of a release, guided by a profile, and prints its path:  deploy/build.sh
 #
 # It builds twice. The first program counts its branches while it serves a few labs, and the second is laid
-# out for those counts. The source is the same, so only the speed differs from `cargo build --release`.
+# out for those counts. The source is the same, so only the speed differs from the server that deploy/release.sh builds.
 # It needs `rustup component add llvm-tools`, and about eight cores for the labs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -21,7 +21,7 @@ trap 'rm -rf "$counts"' EXIT
 # for the safety rules. Counters that live in a file cannot have LLVM's profiles of values.
 build() {
   RUSTFLAGS="${RUSTFLAGS:-} -C llvm-args=-disable-vp $2" \
-    cargo build --release --locked --target "$host" --target-dir "$target/$1" >&2
+    cargo build --release --locked --no-default-features --target "$host" --target-dir "$target/$1" >&2
   echo "$target/$1/$host/release/meridian"
 }
 
@@ -37,6 +37,11 @@ train() {
     exit 2
   fi
 }
+
+# The server has no test tools, and finds them on the path.
+cargo build --release --locked >&2
+mkdir "$counts/tools" && ln -s "${target%/*}/release/meridian" "$counts/tools/meridian-lab"
+PATH=$counts/tools:$PATH
 
 counting=$(build counting "-C profile-generate -C llvm-args=-runtime-counter-relocation")
 train bench --confirmed --rate 6000 --seconds 8

@@ -3,7 +3,8 @@
 #
 # It needs what ./test.sh needs, and Debian's binutils and dpkg-dev. docs/deployment.md lists the files.
 #
-#   MERIDIAN=FILE   package this program, and do not build one
+#   MERIDIAN=FILE       package this program as the server, and do not build one
+#   MERIDIAN_LAB=FILE   the same for the program that has the test tools too
 set -euo pipefail
 umask 022
 
@@ -19,15 +20,21 @@ for tool in cargo objcopy dpkg-deb dpkg-shlibdeps python3 mvn xz; do
 done
 folder=$(realpath --canonicalize-missing "$1")
 [ -z "${MERIDIAN:-}" ] || MERIDIAN=$(realpath "$MERIDIAN")
+[ -z "${MERIDIAN_LAB:-}" ] || MERIDIAN_LAB=$(realpath "$MERIDIAN_LAB")
 cd "$(dirname "$0")/.."
-if [ -z "${MERIDIAN:-}" ]; then
-  # --workspace would compile in the simulator's switches for the safety rules.
-  cargo build --release --locked
-  MERIDIAN=${CARGO_TARGET_DIR:-target}/release/meridian
-fi
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
+
+# build NAME [OPTION]: prints the program's path. --workspace would compile in the simulator's switches for
+# the safety rules.
+build() {
+  cargo build --release --locked "${@:2}" >&2 &&
+    cp "${CARGO_TARGET_DIR:-target}/release/meridian" "$work/$1" && echo "$work/$1"
+}
+[ -n "${MERIDIAN:-}" ] || MERIDIAN=$(build server --no-default-features)
+[ -n "${MERIDIAN_LAB:-}" ] || MERIDIAN_LAB=$(build lab)
+
 out=$work/out
 mkdir "$out"
 version=$("$MERIDIAN" --version | awk 'NR == 1 { print $2 }')
@@ -43,6 +50,7 @@ split_program() {
   objcopy --only-keep-debug --compress-debug-sections "$MERIDIAN" "$program.debug"
   objcopy --strip-all --add-gnu-debuglink="$program.debug" "$MERIDIAN" "$program"
   chmod 644 "$program.debug"
+  objcopy --strip-all "$MERIDIAN_LAB" "$out/meridian-lab-$version-$(uname -m)"
 }
 
 # The package neither starts nor restarts a node, because machines must be upgraded in a set order.

@@ -101,3 +101,28 @@ def test_the_clients_packages_are_whole(release: Path, tmp_path: Path) -> None:
     run("cargo", "new", "--vcs=none", tmp_path / "bank", cwd=ROOT)
     run("cargo", "add", manifest, "--path", only(tmp_path, "*-rust-*") / "clients/rust", cwd=ROOT)
     assert "meridian-wire" in run("cargo", "tree", manifest, cwd=ROOT)
+
+
+def test_the_server_has_no_test_tools_and_hands_their_commands_over(release: Path, tmp_path: Path) -> None:
+    """The other tests package the program that is under test, so this one builds the server."""
+    quickly = ["--config=profile.dev.opt-level=0", "--config=profile.dev.debug=false"]
+    run(
+        "cargo",
+        "build",
+        "--locked",
+        "--no-default-features",
+        "--target-dir=target/server",
+        *quickly,
+        cwd=ROOT,
+    )
+    server, tools = ROOT / "target/server/debug/meridian", only(release, "meridian-lab-*")
+    assert b"LD_PRELOAD" in tools.read_bytes()
+    assert b"LD_PRELOAD" not in server.read_bytes()
+
+    def list_drills() -> subprocess.CompletedProcess[str]:
+        words = [str(server), "drill", "--list"]
+        return subprocess.run(words, env={"PATH": str(tmp_path)}, check=False, text=True, capture_output=True)
+
+    assert "install the release's meridian-lab" in list_drills().stderr
+    (tmp_path / "meridian-lab").symlink_to(tools)
+    assert "site-loss" in list_drills().stdout

@@ -64,6 +64,7 @@ fn the_reference_lists_exactly_the_environment_variables() {
     variables.insert(telemetry::LOG_FILTER_VARIABLE.to_owned());
     variables.insert(server::VMCLOCK_VARIABLE.to_owned());
     variables.insert(server::SYNCHRONIZED_VARIABLE.to_owned());
+    variables.insert(crate::labs::NODE_PROGRAM.to_owned());
     assert_eq!(listed("Environment"), variables);
 }
 

@@ -1,6 +1,5 @@
 //! `meridian bench`, and the arguments that `meridian drill` shares with it.
 
-use std::env::current_exe;
 use std::fs::File;
 use std::io::Write;
 use std::net::TcpListener;
@@ -277,7 +276,7 @@ impl Run {
         let (cluster, lab, _watchdog) = match &self.cluster {
             Some(file) => {
                 let cluster = Cluster::load(file)?;
-                let lab = Lab::open(cluster.directory(), &current_exe()?).ok();
+                let lab = Lab::open(cluster.directory(), &crate::labs::program()?).ok();
                 ensure!(
                     lab.is_some() || !needs_lab,
                     "this drill injects faults, so --cluster must name a lab"

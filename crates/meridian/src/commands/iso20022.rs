@@ -1,22 +1,18 @@
 //! `meridian iso20022`
 
-use std::env::current_exe;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{FalseyValueParser, PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use config::{Certificate, Site, Size};
 use iso20022::{Currency, GatewayOptions, HubTls, RelayOptions};
-use lab::Lab;
 use ledger::{AccountId, HoldSeconds, MemberId};
 use service::Caller;
 use wire::text;
 
 use crate::arguments::ClusterArgs;
-use crate::progress::Progress;
 use crate::report::Report;
 
 const EXAMPLE: &str = "\
@@ -201,14 +197,21 @@ fn relay(
     Ok(RelayOptions { cluster, host, listen, directory: dir, keep_days, quota: quota.0, peers })
 }
 
+#[cfg(not(feature = "lab"))]
+fn bench(_: Bench) -> Result<Report> {
+    crate::labs::hand_over()
+}
+
+#[cfg(feature = "lab")]
 fn bench(Bench { dir, rate, seconds, mixed, direct }: Bench) -> Result<Report> {
-    let (lab, progress) = (Lab::open(&dir, &current_exe()?)?, Progress::start());
+    let (lab, progress) =
+        (lab::Lab::open(&dir, &crate::labs::program()?)?, crate::progress::Progress::start());
     let way = match (mixed, direct) {
         (true, _) => hubs::Way::Mixed,
         (_, true) => hubs::Way::Direct,
         _ => hubs::Way::OneGateway,
     };
-    let plan = hubs::Plan { way, rate, length: Duration::from_secs(seconds.into()) };
+    let plan = hubs::Plan { way, rate, length: std::time::Duration::from_secs(seconds.into()) };
     let result = hubs::run(&lab, plan, &|line| progress.show(line))?;
     Ok(Report::new(&result, result.to_string()).answer(result.violations == 0))
 }

@@ -1,6 +1,5 @@
 //! `meridian lab`
 
-use std::env::current_exe;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -430,7 +429,7 @@ impl LabDirectory {
         act: impl FnOnce(&Lab) -> Result<()>,
         done: String,
     ) -> Result<Report> {
-        let lab = Lab::open(&self.dir, &current_exe()?)?;
+        let lab = Lab::open(&self.dir, &crate::labs::program()?)?;
         let roster = lab.roster()?;
         targets.iter().try_for_each(|&target| roster.ensure_has(target))?;
         if targets.contains(&Target::STANDBY) {
@@ -442,7 +441,7 @@ impl LabDirectory {
 }
 
 fn restore(from: &Path, which: &BackupChoice, directory: LabDirectory) -> Result<Report> {
-    let lab = Lab::at(&directory.dir, &current_exe()?)?;
+    let lab = Lab::at(&directory.dir, &crate::labs::program()?)?;
     let cluster_file = Some(lab.cluster_file()).filter(|file| file.exists());
     which.if_sound(
         &backup::BackupDirectory::new(from),

@@ -6,23 +6,28 @@ mod audit;
 mod backup;
 mod balance;
 mod batch;
+#[cfg(feature = "lab")]
 mod bench;
 mod certs;
+#[cfg(feature = "lab")]
 mod check;
 mod completions;
 mod confirm_blocks;
 mod connect;
 mod console;
 mod cutoff;
+#[cfg(feature = "lab")]
 mod demo;
 mod doctor;
 mod drain;
+#[cfg(feature = "lab")]
 mod drill;
 mod feed;
 mod follow_up;
 mod init;
 mod install;
 mod iso20022;
+#[cfg(feature = "lab")]
 mod lab;
 mod limits;
 mod lookup;
@@ -48,6 +53,8 @@ use service::{Caller, Status};
 
 use crate::report::Report;
 use crate::runtime::block_on;
+#[cfg(not(feature = "lab"))]
+use crate::{labs as bench, labs as check, labs as demo, labs as drill, labs as lab};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

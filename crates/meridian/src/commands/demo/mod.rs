@@ -18,8 +18,7 @@ use service::Caller;
 
 use self::picture::Picture;
 use self::screen::Screen;
-use super::console::switches;
-use crate::labs::bring_up;
+use crate::labs::{Machines, bring_up};
 use crate::progress::Progress;
 use crate::report::Report;
 use crate::runtime::block_on;
@@ -80,7 +79,7 @@ pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
     drop(progress);
 
     let end = seconds.map_or(Duration::MAX, Duration::from_secs);
-    let console = Proxy::open(&cluster, 0, Some(switches(lab.clone())))?;
+    let console = Proxy::open(&cluster, 0, Some(lab.switches()))?;
     let demo = Demo {
         watch: Watch::start(&cluster)?,
         console,

@@ -13,13 +13,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use config::{Cluster, Node, Presence};
-use lab::{Lab, Target};
 use ledger::Rules;
 use recovery::{Folder, Folders, Step};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use server::{Service, Survivor};
 
+use crate::labs::{Machines, machines_of};
 use crate::report::{Report, remark};
 
 /// How long a machine that is named as lost has to answer. `ssh` would wait minutes for a dead one.
@@ -31,7 +31,7 @@ pub struct Access {
 }
 
 enum Transport {
-    Lab(Lab),
+    Lab(Box<dyn Machines>),
     Shell(String),
 }
 
@@ -66,7 +66,7 @@ impl Access {
     pub fn new(cluster: &Cluster, shell: Option<String>) -> Result<Self> {
         let transport = match shell {
             Some(shell) => Transport::Shell(shell),
-            None => Transport::Lab(Lab::open(cluster.directory(), &std::env::current_exe()?).ok().context(
+            None => Transport::Lab(machines_of(cluster)?.context(
                 "a recovery works on the survivors' data directories; say how to reach them, as in \
                  --shell 'ssh {name} sudo'",
             )?),
@@ -122,7 +122,7 @@ impl Access {
         let perform = |name: &String| {
             let node = cluster.node(name)?;
             let directory = match transport {
-                Transport::Lab(lab) => in_lab(lab, cluster, node, step),
+                Transport::Lab(lab) => in_lab(&**lab, cluster, node, step),
                 Transport::Shell(shell) => through_shell(shell, cluster, node, step),
             };
             Ok((name.clone(), directory.with_context(|| format!("on {name}"))?))
@@ -156,22 +156,10 @@ fn announce(step: &Step, names: &[String]) {
     }
 }
 
-fn in_lab(lab: &Lab, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {
-    let service = &LabProcess(lab, node.name.parse()?);
+fn in_lab(lab: &dyn Machines, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {
+    let service = &*lab.service(&node.name)?;
     Survivor { cluster, owns_cluster_file: false, name: &node.name, data: &node.data, service }
         .perform(step)
-}
-
-pub struct LabProcess<'a>(pub &'a Lab, pub Target);
-
-impl Service for LabProcess<'_> {
-    fn stop(&self) -> Result<()> {
-        self.0.kill(self.1)
-    }
-
-    fn start(&self) -> Result<()> {
-        self.0.start(self.1)
-    }
 }
 
 fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {

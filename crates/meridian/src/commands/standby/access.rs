@@ -7,12 +7,12 @@ use std::io;
 use anyhow::{Context, Result, ensure};
 use backup::standby::{Found, Host, Step};
 use config::Cluster;
-use lab::Lab;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::arguments::ClusterArgs;
-use crate::commands::recover::{LabProcess, StepArgs, call_through_shell, release};
+use crate::commands::recover::{StepArgs, call_through_shell, release};
+use crate::labs::{Machines, machines_of};
 use crate::report::Report;
 
 #[derive(clap::Args)]
@@ -32,7 +32,7 @@ pub struct Access {
 }
 
 enum Transport {
-    Lab(Lab),
+    Lab(Box<dyn Machines>),
     Shell(String),
 }
 
@@ -52,10 +52,9 @@ impl AccessArgs {
         let standby = cluster.standby_id().context(
             "this is not a standby's cluster file; give the one that `meridian standby init` wrote",
         )?;
-        let lab = || Lab::open(cluster.directory(), &std::env::current_exe()?);
         let transport = match &self.shell {
             Some(shell) => Transport::Shell(shell.clone()),
-            None => Transport::Lab(lab().ok().context(
+            None => Transport::Lab(machines_of(&cluster)?.context(
                 "say how to reach the standby's machines, as in --shell 'ssh {host} sudo'",
             )?),
         };
@@ -68,7 +67,7 @@ impl Access {
         let node = self.cluster.node(name)?;
         match &self.transport {
             Transport::Lab(lab) => {
-                let service = &LabProcess(lab, name.parse()?);
+                let service = &*lab.service(name)?;
                 let cluster = &lab.cluster()?;
                 Host { cluster, owns_cluster_file: false, node, data: &node.data, service }
                     .perform(step)

@@ -1,8 +1,8 @@
 //! Code that `lab`, `demo`, `bench` and `drill` share: the options for a new lab, and starting one.
 
-use std::env::current_exe;
+use std::env;
 use std::num::NonZeroU16;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -45,6 +45,11 @@ pub struct Shape {
     /// positions [default: 16384]
     #[arg(long, value_name = "MIB")]
     witness_space_mib: Option<u32>,
+}
+
+/// The program that a lab's processes run.
+pub fn program() -> Result<PathBuf> {
+    Ok(env::var_os(super::NODE_PROGRAM).map(PathBuf::from).map_or_else(env::current_exe, Ok)?)
 }
 
 pub fn delay(text: &str) -> Result<Duration, String> {
@@ -94,12 +99,12 @@ pub fn bring_up(
         Some(directory) => {
             // Check the plan against an existing lab before creating the watchdog. Otherwise a
             // rejected plan would drop the watchdog, which would stop the running lab.
-            if let Ok(lab) = Lab::open(directory, &current_exe()?) {
+            if let Ok(lab) = Lab::open(directory, &program()?) {
                 lab.prepare(plan)?;
             }
-            Watchdog::of_lab_in(directory, &current_exe()?)?
+            Watchdog::of_lab_in(directory, &program()?)?
         }
-        None => Watchdog::of_temporary_lab(&current_exe()?)?,
+        None => Watchdog::of_temporary_lab(&program()?)?,
     };
     watchdog.clean_up_on_signal(farewell)?;
     match &plan.older {
