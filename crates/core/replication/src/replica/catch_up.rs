@@ -36,6 +36,18 @@ const STEPS: u64 = 16;
 const REPLAY_STEPS: u64 = 4;
 /// A replica gives up a copy that it can do without after this many failures, which is one for each source in a site.
 const FAILURES_MAX: u32 = 3;
+/// Two replicas have about as much to copy unless one lacks this many times as many entries.
+const LIKE_LAGS: u64 = 2;
+
+/// A state transfer that could begin.
+#[derive(Clone, Copy)]
+pub struct Fetch {
+    from: NodeId,
+    /// The index of the source's checkpoint.
+    index: u64,
+    /// Whether the source is in the other site.
+    pub is_far: bool,
+}
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -166,22 +178,21 @@ impl Replica {
         self.catch_up.needs = self.catch_up.needs.filter(is_met);
     }
 
-    /// Starts a fetch if one is needed and there is a source. Returns whether it did.
-    pub fn start_fetch(&mut self, cluster: &mut ClusterView) -> bool {
+    /// The fetch that this replica needs, if there is a source and it may begin now.
+    pub fn next_fetch(&mut self, cluster: &ClusterView) -> Option<Fetch> {
         if self.is_closing_gap() {
-            return false;
+            return None;
         }
         let lowest = |it: &Stranded| it.gap.source_begins_at.unwrap_or(u64::MAX).min(it.needs());
         let needs = self.storage.stranded.as_ref().map(lowest).or(self.catch_up.needs);
         let source = needs.and_then(|needs| self.choose_source(cluster, needs));
         let is_far = source.is_some_and(|(from, _)| !self.group_config.site(self.site).has(from));
         self.catch_up.far_since = is_far.then(|| self.catch_up.far_since.unwrap_or(cluster.now()));
-        if self.awaits_neighbours_copy(cluster) {
-            return false;
-        }
-        let Some((from, index)) = source.filter(|_| cluster.now() >= self.catch_up.retry_at) else {
-            return false;
-        };
+        let (from, index) = source.filter(|_| cluster.now() >= self.catch_up.retry_at)?;
+        (!self.awaits_neighbours_copy(cluster, index)).then_some(Fetch { from, index, is_far })
+    }
+
+    pub fn start_fetch(&mut self, cluster: &mut ClusterView, Fetch { from, index, is_far }: Fetch) {
         tracing::info!(
             group = self.group.0,
             "too far behind for the log: fetching {}'s checkpoint",
@@ -195,7 +206,6 @@ impl Replica {
         let is_spare = self.are_neighbours_whole(cluster, from, index);
         let may_defer_history = !is_far && is_spare && self.has_no_checkpoint();
         cluster.emit(Effect::FetchCheckpoint { group: self.group, from, may_defer_history });
-        true
     }
 
     /// Whether both other replicas of this site have the whole history through `index`. With fewer, the site could
@@ -215,13 +225,20 @@ impl Replica {
         self.catch_up.checkpoint <= LogId::ORIGIN.index && self.storage.stranded.is_none()
     }
 
-    /// Whether a replica of this site is bringing the checkpoint across the link, or has less to copy and is about to.
-    /// It need cross only once. A neighbour that has stopped fetching holds nobody up.
-    fn awaits_neighbours_copy(&self, cluster: &ClusterView) -> bool {
+    /// Whether a replica of this site is bringing the checkpoint at `index` across the link, or is about to. It need
+    /// cross only once. A neighbour that has stopped fetching holds nobody up.
+    ///
+    /// One that has far less to copy goes first. Otherwise the order is the same in every group, so that one machine
+    /// keeps the link busy, and the others copy from it meanwhile.
+    fn awaits_neighbours_copy(&self, cluster: &ClusterView, index: u64) -> bool {
         let CatchUp { needs: Some(needs), far_since: Some(since), .. } = self.catch_up else {
             return false;
         };
-        let own = (self.log().last().index, Reverse(self.me));
+        let own = index.saturating_sub(self.log().last().index);
+        let goes_first = |node, lacks: u64| match lacks.max(own) / LIKE_LAGS > lacks.min(own) {
+            true => lacks < own,
+            false => node < self.me,
+        };
         let neighbours = self.group_config.beside(self.me) & cluster.listening(self.group);
         let fetching = cluster.fetching_across(neighbours);
         let mut statuses = cluster.live_statuses(neighbours, self.group);
@@ -229,7 +246,7 @@ impl Replica {
             && statuses.any(|(node, status)| {
                 let may_yet_begin = cluster.now() < since + cluster.answer_time(node);
                 let is_next = status.last.index < needs
-                    && (status.last.index, Reverse(node)) > own
+                    && goes_first(node, index.saturating_sub(status.last.index))
                     && (fetching.has(node) || may_yet_begin);
                 is_next || status.fetches_across && status.fetching >= needs && !status.cannot_fetch
             })

@@ -258,10 +258,15 @@ impl FollowerStream {
     }
 
     /// Decides how much of the log the follower is offered. It gets all of it if commits may be waiting for it.
+    ///
+    /// A site without voters stays on its copy even then. That is the faster way for it, and its replay of the whole
+    /// log at full speed would turn a moment's stall into a long one.
     fn place_oldest(&mut self, source: &Source, is_listening: bool, cannot_fetch: bool) {
         let is_too_far = source.replays_from.filter(|&index| self.next <= index);
         self.skips_to = self.skips_to.or(is_too_far).filter(|_| is_listening);
-        let skipped = self.skips_to.filter(|_| source.is_throttled && !cannot_fetch);
+        let is_outside = source.far.has(self.node) && (source.far & source.voters).is_empty();
+        let skipped =
+            self.skips_to.filter(|_| (source.is_throttled || is_outside) && !cannot_fetch);
         self.oldest = source.log.base().index.max(skipped.unwrap_or(0));
         if self.next <= self.oldest || !is_listening {
             self.probe_from(self.next.max(self.oldest + 1));

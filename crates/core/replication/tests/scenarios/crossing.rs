@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meridian_replication::{Effect, GroupId, Mode, NodeId, Packet, Tuning};
 
-use crate::world::{GROUPS, MS, SITE_A, SITE_B, World};
+use crate::world::{GROUPS, MS, SITE_A, SITE_B, WITNESS, World};
 use crate::{SECOND, assert_whole, short_logs};
 
 const GROUP: GroupId = GroupId(0);
@@ -254,6 +254,43 @@ fn a_site_that_is_far_behind_copies_each_checkpoint_once_although_the_log_reache
     let across = world.fetches.iter().filter(|(_, from)| SITE_A.contains(&from.0)).count();
     let groups = usize::from(GROUPS);
     assert_eq!((across, world.fetches.len()), (groups, 3 * groups), "{:?}", world.fetches);
+}
+
+/// Whichever machine is ahead in a group, and whichever starts first.
+#[test]
+fn one_machine_keeps_the_link_busy_until_its_site_has_every_checkpoint() {
+    for late in [0, 50] {
+        let mut world = World::founded(Tuning { replay_bytes_max: 400_000, ..Tuning::default() });
+        (world.payload_len, world.fetch_time) = (PAYLOAD_LEN as usize, 300 * MS);
+        for &node in SITE_B {
+            world.kill(&[node]);
+            world.run(20 * MS);
+        }
+        world.run(8 * SECOND);
+        world.start(&SITE_B[1..]);
+        world.run(late * MS);
+        world.start(&SITE_B[..1]);
+        world.run(8 * SECOND);
+        assert_whole(&mut world);
+        let own = world.fetches.iter().filter(|(node, _)| node.0 == SITE_B[0]);
+        let crossed = Vec::from_iter(own.map(|(_, from)| SITE_A.contains(&from.0)));
+        let (first, rest) = crossed.split_at(crossed.len() - usize::from(late > 0));
+        assert!(first.iter().all(|&it| it) && rest.iter().all(|&it| !it), "{:?}", world.fetches);
+    }
+}
+
+#[test]
+fn a_stall_does_not_flood_a_site_that_is_copying() {
+    let mut world = far_behind();
+    world.fetch_time = SECOND;
+    world.start(SITE_B);
+    world.run(500 * MS);
+    world.cut(SITE_A, WITNESS);
+    let during_stall = bytes_across(&mut world, 400 * MS);
+    assert!(during_stall < GROWTH, "{during_stall}");
+    world.heal();
+    world.run(15 * SECOND);
+    assert_whole(&mut world);
 }
 
 #[test]
