@@ -4,8 +4,10 @@ use std::io::{self, Read, Write};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-/// Each write holds what the rate allows in this time, so no packet of live traffic queues behind more.
+/// Each write holds what the rate allows in this time, so live traffic queues behind little.
 const BURST: Duration = Duration::from_millis(1);
+/// So much lost time is made up: a sleep that lasts too long, or the source's reading of its next step.
+const MADE_UP_MAX: Duration = Duration::from_millis(2);
 /// It makes sure of progress, whatever the rate.
 const BURST_LEN_MIN: usize = 1024;
 
@@ -32,8 +34,7 @@ impl<Stream: Write> Write for Paced<'_, Stream> {
         std::thread::sleep(self.next_write.saturating_duration_since(Instant::now()));
         let allowed = self.bytes_per_s.load(Ordering::Relaxed) as f64 * BURST.as_secs_f64();
         let burst_len = BURST_LEN_MIN.max(allowed as usize);
-        // A sleep that lasts too long is made up for, but by one burst at most.
-        let began = self.next_write.max(Instant::now() - BURST);
+        let began = self.next_write.max(Instant::now() - MADE_UP_MAX);
         let len = self.stream.write(&bytes[..bytes.len().min(burst_len)])?;
         self.next_write = began + BURST.mul_f64(len as f64 / burst_len as f64);
         Ok(len)

@@ -54,7 +54,7 @@ impl Archive {
         if *generation != compared || self.contradicts_confirmed(batch) {
             return Ok(None);
         }
-        self.extend(batch, blocks, Syncing::Often, &mut generation).map(|()| Some(*generation))
+        self.extend(batch, blocks, Syncing::Seldom, &mut generation).map(|()| Some(*generation))
     }
 
     /// Confirms what was copied from a peer, unless the archive has been truncated since.

@@ -38,8 +38,10 @@ const APPEND_PATIENCE: Duration = Duration::from_secs(2);
 const POLL_GAP: Duration = Duration::from_millis(10);
 /// A source that grows as fast as it can be copied would be chased for ever.
 const ROUNDS_MAX: usize = 4;
-/// This much of the archive is copied in the time that it takes to load one account.
-const COPIED_PER_ACCOUNT: u64 = 64;
+/// For each account, this much of the archive is copied while the source prepares the checkpoint, and this much while
+/// it is stored here.
+const COPIED_WHILE_PREPARING: u64 = 48;
+const COPIED_WHILE_STORING: u64 = 112;
 /// Less than this is copied in a moment.
 const DEFERRED_LEN_MIN: u64 = 8 << 20;
 
@@ -137,7 +139,7 @@ impl Fetch<'_> {
             if round == 0 && archive.gap().is_none() {
                 self.leave_gap(&theirs, &offer.header, may_defer)?;
             }
-            let before_loading = leaving_time_to_load(&offer.header, 2);
+            let before_loading = leaving_time(&offer.header, COPIED_WHILE_PREPARING + COPIED_WHILE_STORING);
             if before_loading <= self.agreed {
                 break;
             }
@@ -179,8 +181,8 @@ impl Fetch<'_> {
     /// The source prepares the changes during one part of the archive, and they are stored during the other.
     fn copy_changes(&mut self, offer: &Offer, storer: Sender<Vec<u8>>) -> Result<(), Failure> {
         let end = offer.header.archive_end;
-        let halfway = ArchiveOffset(self.agreed.0.midpoint(end.0));
-        self.copy_archive(leaving_time_to_load(&offer.header, 1).max(halfway))?;
+        let third = ArchiveOffset(self.agreed.0 + end.0.saturating_sub(self.agreed.0) / 3).min(end);
+        self.copy_archive(leaving_time(&offer.header, COPIED_WHILE_STORING).max(third))?;
         while !ask::<bool>(&mut self.stream, &Request::Changes).map_err(Peer)? {
             self.control.check().map_err(Disk)?;
         }
@@ -340,9 +342,9 @@ impl Progress<'_> {
     }
 }
 
-/// The place in the archive after which the rest takes as long to copy as so many loads of this checkpoint.
-fn leaving_time_to_load(offered: &Header, loads: u64) -> ArchiveOffset {
-    let len = offered.accounts.saturating_mul(loads * COPIED_PER_ACCOUNT);
+/// The place in the archive after which so many bytes are left for each account of this checkpoint.
+fn leaving_time(offered: &Header, per_account: u64) -> ArchiveOffset {
+    let len = offered.accounts.saturating_mul(per_account);
     ArchiveOffset(offered.archive_end.0.saturating_sub(len))
 }
 

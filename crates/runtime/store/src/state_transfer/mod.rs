@@ -29,9 +29,9 @@ use receive::receive_records;
 pub use repair::repair;
 pub use serve::serve;
 
-/// A node fetches one partition at a time, so this is also the most that it takes in. It is more than the link's
-/// budget, so that a site's other replicas keep up with the one that copies across the link.
-const BYTES_PER_SECOND: u64 = 80_000_000;
+/// A node fetches one partition at a time, so this is also the most that it takes in. It is well above the link's
+/// budget, because a site's last copy from a neighbour begins only when the link has brought everything.
+const BYTES_PER_SECOND: u64 = 128_000_000;
 
 #[derive(Deserialize, Serialize)]
 enum Request {
