@@ -3,7 +3,7 @@
 //! Both searches compare decisions that may lie years apart. By itself, a proof reads the archive again for each share
 //! of them that fits in memory, so its time is quadratic. Instead it can hand out a *clue* for each thing to compare.
 //! Its caller has a disk, brings the clues with the same hash together, and so finds the *leads*, the hashes whose clues disagree. Nearly always
-//! there are none. Otherwise a second proof searches as usual, but only among those, so the verdict is the same.
+//! there are none. Otherwise the proof then searches as usual, but only among those, so the verdict is the same.
 
 use std::collections::BTreeSet;
 

@@ -10,25 +10,31 @@ use crate::bank::{Bank, Hop, Phase, account, transfer};
 /// Every proof is also made by way of clues, which must give the same evidence after one reading unless they give leads.
 pub fn prove(sample: VerifyImage, archive: &[u8]) -> Result<Evidence, DamagedRecord> {
     let begin = || Proof::begin(sample.image.clone(), || {});
-    let run = |mut proof: Proof| {
+    let run = |proof: &mut Proof| {
         let (mut clues, mut readings) = (Vec::new(), 0);
         while let Some(range) = proof.wanted() {
             proof.read(&archive[range.start as usize..archive.len().min(range.end as usize)])?;
             clues.extend(proof.take_clues());
             readings += u32::from(range.start == 0);
         }
-        Ok((proof.finish(), clues, readings))
+        Ok((clues, readings))
     };
-    let (evidence, ..) = run(begin())?;
+    let mut alone = begin();
+    run(&mut alone)?;
+    let evidence = alone.finish();
     assert_eq!(evidence.ids_per_sample, 1, "an earlier release would call this replica wrong");
-    let ((mut by_clues, mut clues, readings), mut leads) =
-        (run(begin().giving_clues())?, meridian_ledger::Leads::default());
-    leads.add_among(&mut clues);
-    if !leads.is_empty() {
-        assert!(!evidence.discrepancies.is_empty(), "a sound archive has given a lead");
-        by_clues = run(begin().following(leads))?.0;
+    for are_lost in [false, true] {
+        let (mut proof, mut leads) = (begin().giving_clues(), meridian_ledger::Leads::default());
+        let (mut clues, readings) = run(&mut proof)?;
+        leads.add_among(&mut clues);
+        let is_sound = evidence.discrepancies.is_empty();
+        assert!(leads.is_empty() || !is_sound, "a sound archive has given a lead");
+        proof.follow((!are_lost).then_some(leads));
+        assert!(are_lost || !is_sound || proof.wanted().is_none(), "it is read again for nothing");
+        run(&mut proof)?;
+        let by_clues = proof.finish();
+        assert!(readings <= 1 && by_clues == evidence, "{by_clues:?} after {readings} readings");
     }
-    assert!(readings <= 1 && by_clues == evidence, "{by_clues:?} after {readings} readings");
     Ok(evidence)
 }
 

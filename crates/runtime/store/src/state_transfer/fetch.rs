@@ -139,7 +139,8 @@ impl Fetch<'_> {
             if round == 0 && archive.gap().is_none() {
                 self.leave_gap(&theirs, &offer.header, may_defer)?;
             }
-            let before_loading = leaving_time(&offer.header, COPIED_WHILE_PREPARING + COPIED_WHILE_STORING);
+            let before_loading =
+                leaving_time(&offer.header, COPIED_WHILE_PREPARING + COPIED_WHILE_STORING);
             if before_loading <= self.agreed {
                 break;
             }

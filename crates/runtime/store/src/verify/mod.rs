@@ -3,6 +3,7 @@
 //!
 //! Files are opened again by name, read-only, so that the check sees what a restart would see.
 
+mod clue_sorter;
 mod old_records;
 
 use std::io::{self, Read, Seek};
@@ -23,6 +24,7 @@ use crate::data_dir::DataDir;
 use crate::error::{failed_read, is_bad_copy};
 use crate::frame::{self, FrameReader};
 use crate::partitions::Storage;
+pub use clue_sorter::{ClueSearch, Scratch};
 use old_records::OldRecords;
 
 /// The image to verify may be a little ahead of the archive. If it stays ahead for all these steps,
@@ -155,14 +157,23 @@ impl<'a, 'b> Reader<'a, 'b> {
         &mut self,
         proof: Proof,
         remote: &Remote,
-        may_fill_stores: bool,
+        is_running: bool,
     ) -> io::Result<Option<ArchiveOffset>> {
         let mut old = None;
         if let Some(watermark) = proof.objects_to_read().cloned() {
             let partition = proof.partition();
-            old = Some(OldRecords::new(remote.stores()?, partition, watermark, may_fill_stores));
+            old = Some(OldRecords::new(remote.stores()?, partition, watermark, is_running));
         }
-        let damaged = self.prove(proof, &remote.without_cache(), old.as_mut());
+        let scratch = match is_running {
+            true => Scratch::BesideLog(self.data_dir.dir.clone()),
+            false => Scratch::Temporary,
+        };
+        let damaged = self.prove(
+            proof.giving_clues(),
+            ClueSearch::new(scratch),
+            &remote.without_cache(),
+            old.as_mut(),
+        );
         self.check.objects = old.map(|it| it.check);
         damaged
     }
@@ -170,6 +181,7 @@ impl<'a, 'b> Reader<'a, 'b> {
     fn prove(
         &mut self,
         mut proof: Proof,
+        mut search: ClueSearch,
         remote: &Remote,
         mut old: Option<&mut OldRecords>,
     ) -> io::Result<Option<ArchiveOffset>> {
@@ -196,6 +208,11 @@ impl<'a, 'b> Reader<'a, 'b> {
                 let file = self.name_of(&path);
                 self.check.damage.push(Damage { part: StoredPart::Archive, file, offset });
                 return Ok(Some(at));
+            }
+            let goes_on = &mut || (self.on_step)(StoredPart::Archive, 0);
+            if let Err(error) = search.take_from(&mut proof, goes_on) {
+                goes_on()?;
+                tracing::warn!(partition = partition.0, %error, "this verification is slow without temporary space");
             }
             let further = proof.wanted().filter(|next| next.start > range.start);
             let reached = further.map_or(range.end, |next| next.start);
