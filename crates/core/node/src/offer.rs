@@ -49,11 +49,14 @@ impl From<PaymentStep> for Asked {
 }
 
 impl Asked {
-    /// The key under which it would be decided. That of a return is not known in advance, so none is offered.
+    /// The key under which it would be decided. A return is taken for its payment's first, as nearly all are.
     pub fn key(&self) -> StepKey {
         match self {
             Self::Transfer(transfer) => StepKey::first(transfer.id),
             Self::Begin(step) => StepKey::first(step.payment.id),
+            &Self::FollowUp(id, FollowUp::Return(..)) => {
+                StepKey { id, number: *StepKey::RETURNS.start() }
+            }
             &Self::FollowUp(id, _) => StepKey { id, number: StepKey::ENDING },
         }
     }
@@ -104,11 +107,15 @@ impl<'a, Ledgers: Fn(PartitionId) -> Option<&'a Partition>> Checks<'a, Ledgers> 
             }
             Asked::FollowUp(id, follow_up) => {
                 let mut goal = Preparation::new(id, follow_up);
-                let hold = home.recent_step(goal.wanted())?.decision;
-                if goal.found(hold, None).is_some() || goal.wanted() != offer.asked.key() {
+                let first = home.recent_step(goal.wanted())?.decision;
+                let mut foregone = goal.found(first, None);
+                while foregone.is_none() && goal.wanted() != offer.asked.key() {
+                    foregone = goal.found(home.recent_step(goal.wanted())?.decision, None);
+                }
+                if foregone.is_some() {
                     return None;
                 }
-                let payee = hold.step.payment.legs.first().credit;
+                let payee = first.step.payment.legs.first().credit;
                 self.owned_by(caller, payee, self.placement.of_account(payee))?;
                 let request = goal.absent(absent_below, origin, self.placement).ok()?;
                 (self.placement.of_account(request.step.payment.debit), self.step(request)?)

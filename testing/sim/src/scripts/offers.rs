@@ -1,7 +1,7 @@
 //! Scripts about the members' calls that execution checks for the gateway. Each makes several, because the simulated
 //! index cannot rule every new ID out, and such a call is not offered.
 
-use ledger::{Deadline, FollowUp, PaymentStep, StepKey};
+use ledger::{Deadline, FollowUp, PaymentStep, ReturnId, StepKey, TransferId};
 use service::{Call, Caller, PaymentCall, Reply};
 
 use super::payments::{begin, begin_payments_and_quiesce, first_step, reply};
@@ -29,16 +29,27 @@ fn new_step(world: &mut World, seconds: u32) -> PaymentStep {
     first_step(world, 0, &[(1, 1)], Deadline::default(), seconds)
 }
 
+fn return_of(id: TransferId) -> PaymentCall {
+    let amount = 1.try_into().expect("1 is an amount");
+    PaymentCall::FollowUp(id, FollowUp::Return(ReturnId([1; 16]), amount, Default::default()))
+}
+
 /// Each further turn would be two more hops between threads.
 fn offers_take_one_turn_of_the_gateway(world: &mut World) {
     begin_payments_and_quiesce(world);
-    for kind in ["transfer", "hold", "post"] {
+    for kind in ["transfer", "hold", "post", "return"] {
         let mut calls = Vec::new();
         for _ in 0..CALLS {
             calls.push(if kind == "post" {
                 let id = begin(world, 0, &[(1, 1)], 9);
                 let post = PaymentCall::FollowUp(id, FollowUp::Post(None));
                 (member(1), post, StepKey { id, number: StepKey::ENDING })
+            } else if kind == "return" {
+                let id = begin(world, 0, &[(1, 1)], 9);
+                let post = PaymentCall::FollowUp(id, FollowUp::Post(None));
+                let sent = world.call(A1.id(), member(1), post.into());
+                reply(world, sent);
+                (member(1), return_of(id), StepKey { id, number: *StepKey::RETURNS.start() })
             } else {
                 let step = new_step(world, if kind == "hold" { 9 } else { 0 });
                 (member(0), PaymentCall::Begin(step), step.key())
@@ -69,8 +80,11 @@ fn offers_of_a_stranger_are_forbidden(world: &mut World) {
     for _ in 0..CALLS {
         let post = PaymentCall::FollowUp(begin(world, 0, &[(1, 1)], 9), FollowUp::Post(None));
         let [transfer, hold] = [0, 9].map(|seconds| PaymentCall::Begin(new_step(world, seconds)));
+        let give_back = return_of(begin(world, 0, &[(1, 1)], 0));
         world.run(ms(20));
-        for (caller, call) in [(member(1), transfer), (member(1), hold), (member(0), post)] {
+        for (caller, call) in
+            [(member(1), transfer), (member(1), hold), (member(0), post), (member(0), give_back)]
+        {
             let sent = world.call(A1.id(), caller, call.into());
             let told = reply(world, sent);
             check!(told == Reply::Forbidden, "{call:?} of {caller:?} gets {told:?}");

@@ -117,14 +117,17 @@ pub(super) fn reply_with(step: &RecentStep, origin: CallRef) -> Reply {
     PaymentReply::Decided { result, replayed }.into()
 }
 
-/// Whether a step that the call itself has logged is the post or the void that was asked for.
-pub(super) fn is_ending(follow_up: FollowUp, StepDecision { step, .. }: &StepDecision) -> bool {
+/// Whether a step that the call itself has logged is the one that was asked for, and not a rival's.
+pub(super) fn is_asked_for(follow_up: FollowUp, StepDecision { step, .. }: &StepDecision) -> bool {
     match follow_up {
         FollowUp::Post(amount) => {
             step.action == StepAction::Post
                 && amount.is_none_or(|it| it == step.payment.legs.first().amount)
         }
         FollowUp::Void(code) => step.action == StepAction::Void(code),
-        FollowUp::Return(..) => false,
+        FollowUp::Return(id, amount, code) => {
+            matches!(step.action, StepAction::Return { label, .. } if (label.return_id, label.code) == (id, code))
+                && amount == step.payment.legs.first().amount
+        }
     }
 }

@@ -10,7 +10,7 @@
 //! - If a key has been decided already, the stored decision is the answer, so a retry writes
 //!   nothing.
 //!
-//! A member's single transfer, post or void is first *offered* to execution, which makes both checks and logs it if
+//! A member's single transfer or step is first *offered* to execution, which makes both checks and logs it if
 //! they pass: see `crate::offer`. Otherwise the gateway asks the replicas, and sends all its requests at once, since
 //! those may be on other machines.
 //!
@@ -26,14 +26,12 @@ mod item;
 
 use std::collections::BTreeMap;
 
-use ledger::{
-    AccountId, CallRef, Epoch, FollowUp, PartitionId, Placement, StepRequest, TransferId,
-};
+use ledger::{AccountId, CallRef, Epoch, PartitionId, Placement, StepRequest, TransferId};
 use serde::Serialize;
 use service::{Caller, Reply, RetryReason};
 use smallvec::SmallVec;
 
-use self::derivation::{Derivation, Next, is_ending, reply_with};
+use self::derivation::{Derivation, Next, is_asked_for, reply_with};
 use self::item::{Item, Progress};
 use crate::Sealed;
 use crate::gateway::Outbox;
@@ -102,9 +100,8 @@ impl PaymentTask {
                 unchecked.entry(account).or_insert_with(|| index.into());
             }
         }
-        // An operator's commands need a mandate, and the key of a return is not known in advance.
-        let may_offer = caller != Caller::Operator
-            && matches!(&items[..], [it] if !matches!(it.asked, Asked::FollowUp(_, FollowUp::Return(..))));
+        // An operator's commands need a mandate.
+        let may_offer = caller != Caller::Operator && items.len() == 1;
         Self {
             end: items.len(),
             items,
@@ -296,7 +293,7 @@ impl PaymentTask {
         if let (true, Asked::FollowUp(_, follow_up), Finding::Decided(step, _)) =
             (was_offered, &item.asked, &found.finding)
         {
-            match is_ending(*follow_up, &step.decision) {
+            match is_asked_for(*follow_up, &step.decision) {
                 true => item.progress = Progress::Answered(reply_with(step, origin)).into(),
                 false => self.look_up(origin, outbox),
             }
