@@ -93,7 +93,13 @@ impl Outbox {
     pub fn for_tests(me: NodeId) -> Self {
         let placement = Placement { key: [0; 16], partitions: std::num::NonZeroU16::MIN };
         let routes = smallvec::smallvec![replication::Route::Pending];
-        Self::new(me, placement, GatewayView { routes, ..GatewayView::default() }, Time::ZERO)
+        let is_local = smallvec::smallvec![true];
+        Self::new(
+            me,
+            placement,
+            GatewayView { routes, is_local, ..GatewayView::default() },
+            Time::ZERO,
+        )
     }
 
     /// Has execution's outbox run the errands.

@@ -517,6 +517,24 @@ fn a_slow_offer_is_logged_by_the_ordinary_steps_only_if_it_has_been_declined() {
     }
 }
 
+#[test]
+fn a_live_feed_is_not_served_from_a_replica_that_has_just_ceased_to_answer_here() {
+    for is_local in [true, false] {
+        let Fixture { gateway, config, outbox } = &mut Fixture::usual();
+        let (member, partition) = (7.try_into().unwrap(), PartitionId(0));
+        outbox.view.is_local[0] = is_local;
+        gateway.nearest_changed(&[partition], outbox);
+        let end = (member, ledger::FeedCursor::default(), ArchiveOffset(0));
+        gateway.live_feeds.take(partition, ledger::FeedNews::Followed(end.into()));
+
+        let query = service::FeedQuery { member, after: Default::default(), limit: 9 };
+        let (caller, call) = (Caller::Member(member), Call::LiveFeed(query));
+        gateway.call(CallId(0), caller, call, Round::default, config, outbox);
+        gateway.start_waiting_calls(config, outbox);
+        assert_eq!(outbox.errands.is_empty(), is_local, "a replica is asked");
+    }
+}
+
 /// The API refuses these first, so no client's test reaches the gateway's own check.
 #[test]
 fn the_gateway_itself_refuses_a_member_the_calls_that_are_for_operators() {

@@ -30,6 +30,7 @@ pub(in crate::gateway) use self::live::LiveFeeds;
 use super::HistoryQuery;
 use super::cursor::CursorCodec;
 use crate::gateway::Outbox;
+use crate::gateway_handover::GatewayView;
 use crate::message::{Query, Request, Response};
 use crate::outbox::Source;
 
@@ -117,7 +118,7 @@ impl Feed {
     /// Takes what the gateway has in memory, and returns the page unless some partition must be scanned.
     ///
     /// Each partition first gets an equal share of the page, so that none falls behind the others.
-    pub fn read_tails(&mut self, tails: &mut LiveFeeds) -> Option<Reply> {
+    pub fn read_tails(&mut self, tails: &mut LiveFeeds, view: &GatewayView) -> Option<Reply> {
         let (member, completed, partitions) =
             (self.member, self.completed, self.stages.len() as u16);
         for (stage, share) in
@@ -127,7 +128,7 @@ impl Feed {
                 let (after, room) = (self.places[partition.index()], self.room);
                 let request = FeedRequest { member, after, completed, room, share };
                 if self.stages[partition.index()] == stage
-                    && let Some(result) = tails.read(partition, request)
+                    && let Some(result) = tails.read(partition, request, view)
                 {
                     self.stages[partition.index()] = Stage::Asked;
                     self.take(result);

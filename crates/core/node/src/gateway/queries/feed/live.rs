@@ -10,6 +10,7 @@ use std::mem;
 
 use ledger::{FeedNews, FeedRequest, FeedScanResult, FeedTail, MemberId, PartitionId, Placement};
 
+use crate::gateway_handover::GatewayView;
 use crate::{Bounds, Effect, Time};
 
 /// A feed that nobody has read for this long is forgotten.
@@ -59,12 +60,17 @@ impl LiveFeeds {
         }
     }
 
+    /// A tail serves only while its replica is the one that answers here. News that a feed is followed can come
+    /// after the news that another replica answers, and that feed would then stand still with this node's.
     pub(super) fn read(
         &mut self,
         partition: PartitionId,
         request: FeedRequest,
+        view: &GatewayView,
     ) -> Option<FeedScanResult> {
-        let result = self.tails[partition.index()].read(request);
+        let tail =
+            Some(&mut self.tails[partition.index()]).filter(|_| view.is_local[partition.index()]);
+        let result = tail.and_then(|it| it.read(request));
         if result.is_none() && self.polled.last() != Some(&request.member) {
             self.polled.push(request.member);
         }
