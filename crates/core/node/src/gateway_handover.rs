@@ -34,6 +34,8 @@ pub struct ToGateway {
     /// The calls of this round and of earlier ones may be answered: see `gateway::held_replies`.
     pub(crate) confirmed: Round,
     pub(crate) commit_time: Time,
+    /// It is zero unless this site serves alone.
+    pub(crate) witness_delay: Time,
     pub(crate) responses: Vec<(CallRef, Response, CheckValue)>,
     pub(crate) items: Vec<GatewayNews>,
     /// Whether execution will soon pause, unless it hears that this batch has been taken.

@@ -96,7 +96,12 @@ impl GatewayStage {
             let changed = Vec::from_iter(self.config.placement.all().filter(has_changed));
             self.gateway.leaders_changed(&changed, now);
         }
-        self.gateway.follow(batch.confirmed, batch.commit_time, &mut self.outbox);
+        self.gateway.follow(
+            batch.confirmed,
+            batch.commit_time,
+            batch.witness_delay,
+            &mut self.outbox,
+        );
         match self.responses.is_empty() {
             true => self.responses = batch.responses,
             false => self.responses.append(&mut batch.responses),

@@ -94,6 +94,7 @@ impl ExecutionStage {
             view: is_new.then(|| view.into()),
             confirmed,
             commit_time: replicator.commit_time(),
+            witness_delay: replicator.witness_delay().unwrap_or_default(),
             responses: mem::take(&mut outbox.responses),
             items: mem::take(&mut link.news),
             awaits_echo,

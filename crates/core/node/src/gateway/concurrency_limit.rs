@@ -9,6 +9,8 @@
 //! cluster could do as many. So the calls that arrive while one commits are allowed on top. The commit's
 //! time comes from replication. The calls' own would include their queue, and let that grow for ever.
 //!
+//! A lone site's commits are not late, but each waits for the witness. That way earns an allowance too.
+//!
 //! Commits are also late if the machines are short of CPU, and more calls would then make them later still.
 //! So the part of their time that this node's own stalls explain earns no allowance. And overdue calls
 //! count against all of the limit but its lower bound.
@@ -24,6 +26,9 @@ const RUNNING_TICKS: usize = 2;
 const RUNNING_TICKS_APART: usize = 6;
 /// A call may need two commits, such as a barrier's and its own, or wait for the one before it.
 const COMMITS_PER_CALL: f64 = 2.0;
+/// A lone site's call takes nearly three times the way to the witness when its machines are busy, as they are with
+/// twice the calls. The rest is room for a surge.
+const WITNESS_TRIPS_PER_CALL: f64 = 4.0;
 /// A commit waits for about this many threads in turn, and each may be as late as this node's ticks are.
 const STALLS_PER_COMMIT: u32 = 8;
 /// The longest stall fades by one part in this many with each tick.
@@ -41,6 +46,8 @@ pub(super) struct ConcurrencyLimit {
     stall: Time,
     /// See [`crate::outbox::Outbox::is_apart`].
     pub is_apart: bool,
+    /// See [`replication::Replicator::witness_delay`].
+    pub witness_delay: Time,
 }
 
 impl ConcurrencyLimit {
@@ -67,8 +74,9 @@ impl ConcurrencyLimit {
 
     pub fn tick(&mut self, tick: Time, commit_time: Time) {
         let commit_time = commit_time.saturating_sub(self.stall * STALLS_PER_COMMIT);
-        let windows = COMMITS_PER_CALL * commit_time.div_duration_f64(tick) / TICKS as f64;
-        self.committing = (self.arrived as f64 * windows) as usize;
+        let ticks = COMMITS_PER_CALL * commit_time.div_duration_f64(tick)
+            + WITNESS_TRIPS_PER_CALL * self.witness_delay.div_duration_f64(tick);
+        self.committing = (self.arrived as f64 * (ticks / TICKS as f64)) as usize;
         self.finished -= self.finished.div_ceil(TICKS);
         self.arrived -= self.arrived.div_ceil(TICKS);
     }
@@ -96,16 +104,28 @@ mod tests {
         assert_eq!(limit_after_ticks_of(&mut limit, 10), 100);
     }
 
-    #[test]
-    fn calls_whose_hops_take_four_ticks_are_not_held_to_the_lower_bound() {
-        let mut limit = ConcurrencyLimit { is_apart: true, ..ConcurrencyLimit::default() };
+    fn keeps_up_with_calls_of_four_ticks(mut limit: ConcurrencyLimit) -> bool {
         let (offered, mut finished) = (1_000, 0);
         for _ in 0..20 * TICKS {
             finished = (limit.len(100, 0) / 4).min(offered);
             limit.tick(TICK, Time::ZERO);
+            limit.note_arrived(offered);
             limit.note_finished(finished);
         }
-        assert_eq!(finished, offered);
+        finished == offered
+    }
+
+    #[test]
+    fn calls_whose_hops_take_four_ticks_are_not_held_to_the_lower_bound() {
+        let usual = ConcurrencyLimit::default;
+        assert!(!keeps_up_with_calls_of_four_ticks(usual()));
+        assert!(keeps_up_with_calls_of_four_ticks(ConcurrencyLimit { is_apart: true, ..usual() }));
+    }
+
+    #[test]
+    fn a_lone_site_has_room_for_the_calls_that_wait_for_the_witness() {
+        let limit = ConcurrencyLimit { witness_delay: TICK, ..ConcurrencyLimit::default() };
+        assert!(keeps_up_with_calls_of_four_ticks(limit));
     }
 
     #[test]
