@@ -252,6 +252,7 @@ CONFIRMED_PAYMENT = """\
 Held
 available 895
 HELD INV 7 105
+open 12 105 open 34 100
 HOLD
 Settled Conflict
 Settled

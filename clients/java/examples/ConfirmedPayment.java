@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import meridian.client.Client;
 import meridian.client.Credentials;
 import meridian.client.Notice;
+import meridian.client.OpenHold;
 import meridian.client.Payment;
 import meridian.client.Transfer;
 
@@ -35,6 +36,8 @@ public final class ConfirmedPayment {
     Notice notice = payee.follow(8, "").flatMap(it -> it.notices().stream()).findFirst().orElseThrow();
     System.out.println(notice.event() + " " + notice.reference() + " " + notice.total());
     UUID id = notice.transfer().id();
+    var listed = Stream.concat(payer.holds(7, OpenHold.Side.PAYER), payee.holds(8, OpenHold.Side.PAYEE));
+    print(listed.filter(it -> it.transfer().equals(id)).map(it -> "open " + it.account() + " " + it.amount()));
     print(payer.lookUp(id).join().orElseThrow().steps().stream().map(it -> it.kind()));
     show(payee.post(id).join(), payee.voidHold(id, "").join());
     show(payee.returnTransfer(id, Transfer.newId(), 30, "AM09").join());

@@ -10,7 +10,7 @@ import sys
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
-from meridian import FIRST_CONTACT, Client, Leg, Payment, Transfer, new_id
+from meridian import FIRST_CONTACT, Client, HoldSide, Leg, Payment, Transfer, new_id
 
 
 def connect(lab: Path, member: int) -> Client:
@@ -40,6 +40,8 @@ async def main(payer: Client, payee: Client) -> None:
     notice = (await anext(it async for it in payee.feed(8, follow=True) if it.notices)).notices[0]
     print(notice.event.name, notice.reference, notice.total)
     id = notice.transfer.id
+    listed = [it async for it in payer.holds(7)] + [it async for it in payee.holds(8, HoldSide.PAYEE)]
+    print(*(f"open {it.account} {it.amount}" for it in listed if it.transfer == id))
     opened = await payer.look_up(id)
     assert opened is not None
     print(*(step.kind.name for step in opened.steps))

@@ -48,6 +48,7 @@ impl Pace {
                 call.operation(),
                 Operation::ListAccounts
                     | Operation::ListDeclines
+                    | Operation::ListHolds
                     | Operation::ListCutoffs
                     | Operation::ListMembers
             )

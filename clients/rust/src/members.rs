@@ -1,7 +1,11 @@
 //! A member's position, its accounts and its declines, and its changes to its own accounts.
 
-use model::{AccountId, Confirmation, LivePosition, MemberId, MemberList, TimeSpan, Timestamp};
-use service::{AccountList, Call, Cursor, DeclineList, MemberCall, MemberReply, PAGE_MAX, Reply};
+use model::{
+    AccountId, Confirmation, HoldSide, LivePosition, MemberId, MemberList, TimeSpan, Timestamp,
+};
+use service::{
+    AccountList, Call, Cursor, DeclineList, HoldList, MemberCall, MemberReply, PAGE_MAX, Reply,
+};
 use uuid::Uuid;
 
 use crate::{Client, ReadError};
@@ -53,6 +57,17 @@ impl Client {
     ) -> Result<DeclineList, ReadError> {
         let accept = |it| if let MemberReply::Declines(list) = it { Some(list) } else { None };
         self.call_for(member, MemberCall::Declines { span, after, limit: PAGE_MAX }, accept).await
+    }
+
+    /// Fetches one page of a member's open holds. One that is open throughout the pages is in them once.
+    pub async fn holds(
+        &self,
+        member: MemberId,
+        side: HoldSide,
+        after: Cursor,
+    ) -> Result<HoldList, ReadError> {
+        let accept = |it| if let MemberReply::Holds(list) = it { Some(list) } else { None };
+        self.call_for(member, MemberCall::Holds { side, after, limit: PAGE_MAX }, accept).await
     }
 
     /// Opens an account with no money and no overdraft, within the member's quota.

@@ -290,6 +290,7 @@ fn is_large(call: &proto::Call) -> bool {
         Some(Kind::Openings(_) | Kind::Batch(_) | Kind::PaymentBatch(_)) => true,
         Some(Kind::Feed(query)) => query.after.len() > SHORT_CURSOR_LEN_MAX,
         Some(Kind::Accounts(query)) => query.after.len() > SHORT_CURSOR_LEN_MAX,
+        Some(Kind::Holds(query)) => query.after.len() > SHORT_CURSOR_LEN_MAX,
         Some(Kind::Declines(query)) => query.after.len() > SHORT_CURSOR_LEN_MAX,
         Some(Kind::Statement(query)) => query.cursor.len() > SHORT_CURSOR_LEN_MAX,
         _ => false,

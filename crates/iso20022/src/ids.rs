@@ -50,8 +50,13 @@ pub fn key_of_return(
     format!("return.{}", key_of(terms.as_bytes()))
 }
 
+/// What the reference of a payment with this `EndToEndId` begins with.
+pub fn reference_prefix(end_to_end_id: &str) -> String {
+    short_digest(end_to_end_id.as_bytes(), END_TO_END_LEN)
+}
+
 pub fn reference(end_to_end_id: &str, message: &[u8]) -> Reference {
-    let text = short_digest(end_to_end_id.as_bytes(), END_TO_END_LEN) + &key_of(message);
+    let text = reference_prefix(end_to_end_id) + &key_of(message);
     text.parse().expect("it is 35 ASCII characters")
 }
 

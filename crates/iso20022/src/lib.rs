@@ -22,6 +22,7 @@ mod write;
 pub use currency::Currency;
 pub use directory::Directory;
 pub use gateway::{GatewayOptions, HubTls, run_gateway};
+pub use ids::reference_prefix;
 pub use relay::{RelayOptions, run_relay};
 
 /// The longest message that a gateway or a relay takes.

@@ -8,7 +8,7 @@ use crate::commands::Command;
 /// Each heading, with the names of its commands in the order in which they are shown.
 const GROUPS: &[(&str, &str)] = &[
     ("Try it out", "demo lab"),
-    ("Payments", "connect transfer batch post void return lookup declines iso20022"),
+    ("Payments", "connect transfer batch post void return lookup holds declines iso20022"),
     ("Accounts", "balance position statement feed accounts members approvals"),
     ("The end of the day", "cutoff settlement"),
     ("Set up a cluster", "init pack install doctor node witness"),

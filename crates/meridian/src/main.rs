@@ -20,6 +20,7 @@ mod proposing;
 mod report;
 mod revocation;
 mod runtime;
+mod search;
 mod unpaid;
 mod version;
 

@@ -96,6 +96,10 @@ def statement_page(page: wire.StatementPage) -> model.StatementPage:
     return model.StatementPage(tuple(map(_posting, page.postings)), opening_balance, page.is_final)
 
 
+def open_hold(it: wire.OpenHold) -> model.OpenHold:
+    return model.OpenHold(UUID(bytes=it.transfer), it.account, it.amount)
+
+
 def declines_page(page: wire.DeclineList) -> model.DeclinesPage:
     declines = tuple(map(_decline, page.declines))
     return model.DeclinesPage(declines, _time(page.listed_after_unix_ms), page.is_final)

@@ -318,6 +318,18 @@ class AccountsPage:
     quota_used: int
 
 
+class HoldSide(Enum):
+    PAYER = "payer"  # The holds on the member's funds.
+    PAYEE = "payee"  # The holds that would credit it, with any leg.
+
+
+@dataclass(frozen=True, slots=True)
+class OpenHold:
+    transfer: UUID
+    account: int  # The member's own.
+    amount: int  # The sum of the legs that would debit or credit that account.
+
+
 @dataclass(frozen=True, slots=True)
 class Decline:
     transfer: Transfer  # The step's first leg. For a return, `debit` is the original's payee.

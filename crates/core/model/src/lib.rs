@@ -45,6 +45,7 @@ pub use money::{Amount, Balance, Cap, CapAmount, OverdraftLimit};
 pub use payments::decline::Decline;
 pub use payments::follow_up::FollowUp;
 pub use payments::notice::{HoldEvent, HoldNews, Notice, PostingCause, PostingDetail};
+pub use payments::open_hold::{HoldSide, OpenHold};
 pub use payments::step::{
     Payment, PaymentStep, ReturnId, ReturnLabel, StepAction, StepDecision, StepDigest, StepKey,
     StepOutcome,

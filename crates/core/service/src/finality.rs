@@ -101,6 +101,7 @@ fn of_member_reply(reply: &MemberReply) -> Finality {
         MemberReply::Position(..)
         | MemberReply::Accounts(_)
         | MemberReply::Declines(_)
+        | MemberReply::Holds(_)
         | MemberReply::Changed { .. } => Finality::Stored,
         MemberReply::Refused(OwnRefusal::AccountTaken | OwnRefusal::AccountClosed) => {
             Finality::NeverValid

@@ -40,7 +40,7 @@ pub use credential::Credential;
 pub use finality::Finality;
 pub use history::{HistoryStatus, ObjectsStatus, StoreStatus};
 pub use machines::MachineChange;
-pub use members::{AccountList, DeclineList, MemberCall, MemberReply, OwnRefusal};
+pub use members::{AccountList, DeclineList, HoldList, MemberCall, MemberReply, OwnRefusal};
 pub use model::Sealed;
 pub use notes::NoteClass;
 pub use operations::{CallKind, Handling, Operation, OperationSpec, Permission, Restriction};

@@ -1,6 +1,8 @@
 //! What a member can ask about its own accounts, and do to them without an operator.
 
-use model::{AccountId, AccountReport, Decline, LivePosition, Quota, TimeSpan, Timestamp};
+use model::{
+    AccountId, AccountReport, Decline, HoldSide, LivePosition, OpenHold, Quota, TimeSpan, Timestamp,
+};
 use serde::Serialize;
 
 use crate::{Cursor, Reply};
@@ -28,6 +30,11 @@ pub enum MemberCall {
     Block(AccountId, Option<u32>),
     /// Lifts the member's block that has this `block_revision`, and no later one.
     Unblock(AccountId, u32),
+    Holds {
+        side: HoldSide,
+        after: Cursor,
+        limit: u16,
+    },
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize)]
@@ -44,6 +51,7 @@ pub enum MemberReply {
     },
     /// Nothing changed. A refusal is not stored, so the same call may succeed later.
     Refused(OwnRefusal),
+    Holds(HoldList),
 }
 
 impl From<MemberReply> for Reply {
@@ -58,6 +66,13 @@ pub struct AccountList {
     pub accounts: Vec<AccountReport>,
     pub next: Option<Cursor>,
     pub quota: Quota,
+}
+
+/// A page of a member's open holds, in no useful order. A page may be short before the last.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
+pub struct HoldList {
+    pub holds: Vec<OpenHold>,
+    pub next: Option<Cursor>,
 }
 
 /// A page of a member's declines, oldest first. A page may be short before the last.

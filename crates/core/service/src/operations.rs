@@ -24,6 +24,7 @@ pub enum Operation {
     ListMembers,
     ListAccounts,
     ListDeclines,
+    ListHolds,
     // These three are done in the member's name.
     OpenOwnAccount,
     BlockOwnAccount,
@@ -177,7 +178,7 @@ impl Operation {
             Self::ReadFeed | Self::ReadStatement => (ReadAccounts, AsRead(16), Untouched),
             Self::ListAccounts | Self::ListDeclines => (ReadAccounts, AsRead(16), Untouched),
             Self::ReadCutoff => (ReadAccounts, AsRead(16), Untouched),
-            Self::ListCutoffs => (ReadAccounts, AsRead(256), Untouched),
+            Self::ListCutoffs | Self::ListHolds => (ReadAccounts, AsRead(256), Untouched),
 
             Self::ReadStatus => (Monitor, AsRead(16), Untouched),
             Self::ReadOpenApi => (Monitor, Local, Untouched),
@@ -297,6 +298,7 @@ impl Call {
                 MemberCall::Position => Operation::ReadPosition,
                 MemberCall::Accounts { .. } => Operation::ListAccounts,
                 MemberCall::Declines { .. } => Operation::ListDeclines,
+                MemberCall::Holds { .. } => Operation::ListHolds,
                 MemberCall::Open(_) => Operation::OpenOwnAccount,
                 MemberCall::Block(..) => Operation::BlockOwnAccount,
                 MemberCall::Unblock(..) => Operation::UnblockOwnAccount,

@@ -13,6 +13,7 @@ use super::lookup::report_read_error;
 use crate::arguments::{ClientArgs, SpanArgs};
 use crate::report::{Report, print_json_line, remark};
 use crate::runtime::block_on;
+use crate::search::SearchArgs;
 
 const BETWEEN_POSITIONS: Duration = Duration::from_secs(1);
 
@@ -46,6 +47,8 @@ pub struct DeclinesArgs {
     #[command(flatten)]
     span: SpanArgs,
     #[command(flatten)]
+    search: SearchArgs,
+    #[command(flatten)]
     listing: ListingArgs,
 }
 
@@ -53,17 +56,17 @@ pub struct DeclinesArgs {
 pub struct ListingArgs {
     /// Continue from the cursor that an earlier run with the same options printed
     #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
-    after: Option<String>,
+    pub(super) after: Option<String>,
     /// Stop after the page that reaches this many rows
     #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
-    rows: u32,
+    pub(super) rows: u32,
     #[command(flatten)]
-    member: MemberArgs,
+    pub(super) member: MemberArgs,
 }
 
 impl MemberArgs {
     /// `ask` returns the reply, and its text for people.
-    fn report(
+    pub(super) fn report(
         &self,
         ask: impl AsyncFnOnce(Client, MemberId) -> Result<(MemberReply, String), ReadError>,
     ) -> anyhow::Result<Report> {
@@ -155,12 +158,17 @@ pub fn accounts(ListingArgs { after, rows, member }: ListingArgs) -> anyhow::Res
     })
 }
 
-pub fn declines(DeclinesArgs { span, listing }: DeclinesArgs) -> anyhow::Result<Report> {
+pub fn declines(DeclinesArgs { span, search, listing }: DeclinesArgs) -> anyhow::Result<Report> {
     let (ListingArgs { after, rows, member }, span) = (listing, span.span()?);
     member.report(async |client, member| {
-        let mut list = client.declines(member, span, Cursor(after.unwrap_or_default())).await?;
+        let read = async |after| {
+            let mut page = client.declines(member, span, after).await?;
+            page.declines.retain(|it| search.matches(Some(&it.reference)));
+            Ok::<_, ReadError>(page)
+        };
+        let mut list = read(Cursor(after.unwrap_or_default())).await?;
         while let Some(next) = list.next.take_if(|_| list.declines.len() < rows as usize) {
-            let page = client.declines(member, span, next).await?;
+            let page = read(next).await?;
             list.declines.extend(page.declines);
             (list.next, list.is_final) = (page.next, page.is_final);
         }
@@ -187,7 +195,7 @@ fn decline(it: &Decline) -> String {
     )
 }
 
-fn continuation(next: Option<&Cursor>) -> String {
+pub(super) fn continuation(next: Option<&Cursor>) -> String {
     next.map(|it| format!("\nThere may be more. Continue with --after {}", it.0))
         .unwrap_or_default()
 }

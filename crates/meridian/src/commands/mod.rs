@@ -24,6 +24,7 @@ mod drain;
 mod drill;
 mod feed;
 mod follow_up;
+mod holds;
 mod init;
 mod install;
 mod iso20022;
@@ -77,6 +78,7 @@ pub enum Command {
     Statement(statement::Args),
     Position(member_day::PositionArgs),
     Declines(member_day::DeclinesArgs),
+    Holds(holds::Args),
     Cutoff(cutoff::Args),
     Settlement(settlement::Args),
     Members(members::Args),
@@ -132,6 +134,7 @@ impl Command {
             Self::Return(args) => follow_up::give_back(args),
             Self::Position(args) => member_day::position(args),
             Self::Declines(args) => member_day::declines(args),
+            Self::Holds(args) => holds::run(args),
             Self::Batch(args) => batch::run(args),
             Self::Connect(args) => connect::run(args),
             Self::Iso20022(args) => iso20022::run(args),

@@ -82,6 +82,72 @@ impl TestDir {
 }
 
 #[test]
+fn open_holds_are_listed_once_for_each_side_although_a_site_is_lost_between_the_pages() {
+    let dir = lab();
+    let fee = json!([{ "debit": "12", "credit": "90", "amount": "1" }]);
+    for number in 1..=7 {
+        dir.pay(
+            number,
+            json!({ "hold_seconds": 600, "amount": number.to_string(), "linked": fee }),
+        );
+    }
+    dir.pay(8, json!({ "hold_seconds": 600, "debit": "13", "amount": "8" }));
+    assert_eq!(dir.follow(8, 1, "post", Value::Null), "200 settled null");
+    assert_eq!(dir.follow(8, 2, "void", Value::Null), "200 voided null");
+    let sorted = |list: &Value| {
+        let mut all = rows(list, "transfer account amount");
+        all.sort();
+        all
+    };
+    let expected = |account, amount: fn(u64) -> u64| {
+        (3..=7).map(move |number| format!("{} {account} {}", id(number), amount(number)))
+    };
+    let paying = expected(12, |it| it + 1).chain([format!("{} 13 8", id(8))]);
+    assert_eq!(sorted(&dir.pages(7, "/v1/members/7/holds?", "holds")), Vec::from_iter(paying));
+    let fees = dir.pages(9, "/v1/members/9/holds?side=payee&", "holds");
+    assert_eq!(sorted(&fees), Vec::from_iter(expected(90, |_| 1)));
+    assert_eq!(dir.run("holds 7 --side payee --timeout 60", "holds next"), "0 [] null");
+
+    let mut first = dir.get(8, "/v1/members/8/holds?side=payee&limit=2");
+    let cursor = first["next"].as_str().unwrap().to_owned();
+    for (caller, query, refusal) in [
+        (7, "side=payee".into(), "403 forbidden"),
+        (8, "side=both".into(), "400 invalid_side"),
+        (8, format!("side=payer&after={cursor}"), "400 invalid_cursor"),
+    ] {
+        let (status, answer) =
+            dir.ask(member(caller), &format!("GET /v1/members/8/holds?{query}"), Value::Null);
+        assert_eq!(format!("{status} {}", fields(&answer, "reason")), refusal);
+    }
+    dir.succeed("lab kill b --dir .");
+    let rest = dir
+        .succeed(&format!("holds 8 --side payee --after={cursor} --cluster lab.json --timeout 60"));
+    first["holds"].as_array_mut().unwrap().extend(rest["holds"].as_array().unwrap().clone());
+    let paid = expected(34, |it| it).chain([format!("{} 34 8", id(8))]);
+    assert_eq!(sorted(&first["holds"]), Vec::from_iter(paid));
+}
+
+#[test]
+fn postings_and_declines_are_found_by_a_prefix_of_their_reference_or_an_end_to_end_id() {
+    let dir = lab();
+    // The third is what a gateway makes of the `EndToEndId` E2E-1.
+    let references = ["INV-1", "inv-2", "vtKlPkw_KRFDY_dJoCJraYjdo8okkqlUEXq", "INV-4", "AN INV"];
+    for (number, reference) in (1..).zip(references) {
+        dir.pay(number, json!({ "reference": reference }));
+        dir.pay(10 + number, json!({ "reference": reference, "amount": "5000" }));
+    }
+    dir.pay(6, json!({}));
+    let found = |words: &str, list| {
+        let report = dir.succeed(&format!("{words} --member 7 --cluster lab.json --timeout 60"));
+        rows(&report[list], "transfer")
+    };
+    assert_eq!(found("statement 12 --reference INV", "postings"), [4, 1].map(id));
+    assert_eq!(found("statement 12 --end-to-end-id E2E-1 --limit 1", "postings"), [id(3)]);
+    assert_eq!(found("declines --reference INV", "declines"), [11, 14].map(id));
+    assert_eq!(found("declines --end-to-end-id E2E-1", "declines"), [id(13)]);
+}
+
+#[test]
 fn p10_a_hold_is_posted_voided_or_expires_exactly_once_and_both_feeds_tell() {
     let dir = lab();
     let hold = |seconds| json!({ "hold_seconds": seconds, "reference": "INV 7" });

@@ -3,6 +3,7 @@
 
 mod admin;
 mod audit;
+mod holds;
 mod members;
 mod pages;
 mod payments;
@@ -127,6 +128,7 @@ pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
         call::Kind::Members(proto::MembersQuery {}) => Call::ListMembers,
         call::Kind::Accounts(query) => members::decode_accounts_query(query)?,
         call::Kind::Declines(query) => members::decode_declines_query(query)?,
+        call::Kind::Holds(query) => holds::decode_query(query)?,
         call::Kind::ConfirmBlocks(confirmation) => {
             Call::ConfirmBlocks(members::decode_confirmation(confirmation)?)
         }
@@ -372,6 +374,7 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         reply::Kind::Members(list) => Reply::Members(members::decode_list(list)?.into()),
         reply::Kind::Accounts(list) => members::decode_accounts(list)?.into(),
         reply::Kind::Declines(list) => members::decode_declines(list)?.into(),
+        reply::Kind::Holds(list) => holds::decode_list(list)?.into(),
         reply::Kind::OwnChanged(proto::OwnChanged {
             replayed,
             block_revision,

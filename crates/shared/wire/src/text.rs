@@ -5,8 +5,8 @@
 //! that two programs might read differently, such as "+5", "5.0", "1e3" and " 5", are refused.
 
 use model::{
-    AccountId, Amount, BadStep, Balance, CutoffNumber, Deadline, HoldSeconds, Invalid, MemberId,
-    OverdraftLimit, ReasonCode, Reference, ReturnId, Timestamp, TransferId,
+    AccountId, Amount, BadStep, Balance, CutoffNumber, Deadline, HoldSeconds, HoldSide, Invalid,
+    MemberId, OverdraftLimit, ReasonCode, Reference, ReturnId, Timestamp, TransferId,
 };
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
@@ -40,6 +40,18 @@ pub fn reference(text: &str) -> Result<Reference, Problem> {
 
 pub fn code(text: &str) -> Result<ReasonCode, Problem> {
     Ok(text.parse()?)
+}
+
+pub fn hold_side(text: &str) -> Result<HoldSide, Problem> {
+    match text {
+        "payer" => Ok(HoldSide::Payer),
+        "payee" => Ok(HoldSide::Payee),
+        _ => Err(bad_side()),
+    }
+}
+
+pub(crate) fn bad_side() -> Problem {
+    Problem::invalid("invalid_side", "the side is payer or payee")
 }
 
 pub fn hold_seconds(text: &str) -> Result<HoldSeconds, Problem> {

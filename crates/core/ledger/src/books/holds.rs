@@ -10,12 +10,12 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use model::encoding::{Checksum, Sink, Words};
-use model::{AccountId, Amount, MemberId, Payment, Timestamp};
+use model::{AccountId, Amount, MemberId, OpenHold, Payment, Timestamp};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::books::checked_table::CheckedTable;
 use crate::books::expiries::{Expiries, HoldKey};
-use crate::books::shared_rows::{RowIndex, SharedRows};
+use crate::books::shared_rows::{RowIndex, RowOwners, SharedRows};
 use crate::positions::by_member::ByMember;
 use crate::{Books, Divergence};
 
@@ -197,14 +197,18 @@ impl Holds {
 pub(crate) struct HoldIndex {
     rows: RowIndex,
     expiries: Expiries,
+    payers: RowOwners,
     funds: AccountSums,
 }
 
 impl HoldIndex {
     pub fn of(holds: &Holds) -> Self {
-        let mut expiries = Expiries::default();
-        holds.open.by_place().for_each(|(place, key, _)| expiries.insert(place, key));
-        Self { rows: RowIndex::of(&holds.open), expiries, funds: holds.sums() }
+        let (mut expiries, mut payers) = (Expiries::default(), RowOwners::default());
+        for (place, key, hold) in holds.open.by_place() {
+            expiries.insert(place, key);
+            payers.set(place, Some(hold.payer));
+        }
+        Self { rows: RowIndex::of(&holds.open), expiries, payers, funds: holds.sums() }
     }
 
     pub fn is_corrupt(&self) -> bool {
@@ -287,12 +291,24 @@ impl Books {
         }
     }
 
+    /// Their order differs between replicas.
+    pub(super) fn holds_paid_by(&self, member: MemberId) -> impl Iterator<Item = OpenHold> {
+        let own = self.hold_index.payers.rows_of(member, &self.state.payments.holds.open);
+        own.map(|(_, Hold { payment, .. })| OpenHold {
+            transfer: payment.id,
+            account: payment.debit,
+            amount: payment.legs.total(),
+        })
+    }
+
     /// The key must be free.
     pub(crate) fn open_hold(&mut self, key: HoldKey, payment: &Payment, payer: MemberId) {
         let Holds { open, members, .. } = &mut self.state.payments.holds;
-        let HoldIndex { rows, expiries, funds } = &mut self.hold_index;
+        let HoldIndex { rows, expiries, payers, funds } = &mut self.hold_index;
         let hold = Hold { check: Hold::check_of(key, payment, payer), payment: *payment, payer };
-        expiries.insert(rows.insert(open, key, hold), key);
+        let place = rows.insert(open, key, hold);
+        expiries.insert(place, key);
+        payers.set(place, Some(payer));
         members.0.of(payer).add(payment);
         funds.add(payment.debit, payment.legs.total());
     }
@@ -300,7 +316,7 @@ impl Books {
     /// Releases a hold that is known to be open, and returns what it held.
     pub(crate) fn release_hold(&mut self, key: HoldKey) -> Result<&Payment, Divergence> {
         let Holds { open, members, .. } = &mut self.state.payments.holds;
-        let HoldIndex { rows, expiries, funds } = &mut self.hold_index;
+        let HoldIndex { rows, expiries, funds, .. } = &mut self.hold_index;
         let removed = rows.remove(open, key).filter(|(_, hold)| hold.is_intact(key));
         let (place, Hold { payment, payer, .. }) = removed.ok_or(Divergence::CheckValue)?;
         let (sums, total) = (members.0.of(*payer), payment.legs.total());

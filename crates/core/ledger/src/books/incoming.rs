@@ -8,12 +8,13 @@
 
 use std::collections::BTreeMap;
 
-use model::{Account, AccountId, Amount, DeclineReason, Rules, TransferId};
+use model::{Account, AccountId, Amount, DeclineReason, MemberId, OpenHold, Rules, TransferId};
 use serde::{Deserialize, Serialize};
 
 use crate::Books;
+use crate::books::account_table::AccountTable;
 use crate::books::holds::AccountSums;
-use crate::books::shared_rows::{RowIndex, SharedRows};
+use crate::books::shared_rows::{RowIndex, RowOwners, SharedRows};
 
 /// What each open hold will bring to each of this partition's accounts.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -29,13 +30,18 @@ impl From<BTreeMap<(AccountId, TransferId), Amount>> for Incoming {
 #[derive(Debug, Default)]
 pub(crate) struct IncomingIndex {
     rows: RowIndex,
+    payees: RowOwners,
     sums: AccountSums,
 }
 
 impl IncomingIndex {
-    pub fn of(Incoming(all): &Incoming) -> Self {
+    pub fn of(Incoming(all): &Incoming, accounts: &AccountTable) -> Self {
+        let mut payees = RowOwners::default();
+        for (place, (account, _), _) in all.by_place() {
+            payees.set(place, accounts.get(account).map(|row| row.member));
+        }
         let sums = all.by_place().map(|(_, (account, _), &amount)| (account, amount)).collect();
-        Self { rows: RowIndex::of(all), sums }
+        Self { rows: RowIndex::of(all), payees, sums }
     }
 
     pub fn is_corrupt(&self) -> bool {
@@ -64,11 +70,22 @@ impl Books {
         self.incoming_index.rows.get(all, (account, hold)).is_some_and(|&reserved| sum <= reserved)
     }
 
+    /// Their order differs between replicas.
+    pub(super) fn holds_paid_to(&self, member: MemberId) -> impl Iterator<Item = OpenHold> {
+        let own = self
+            .state
+            .incoming
+            .iter()
+            .flat_map(move |Incoming(all)| self.incoming_index.payees.rows_of(member, all));
+        own.map(|&((account, transfer), amount)| OpenHold { transfer, account, amount })
+    }
+
     /// A hold's legs to one account share one reservation, so this may be repeated.
     pub(crate) fn reserve_room(&mut self, account: AccountId, hold: TransferId, sum: Amount) {
         self.release_room(account, hold);
         if let Some(Incoming(all)) = &mut self.state.incoming {
-            self.incoming_index.rows.insert(all, (account, hold), sum);
+            let place = self.incoming_index.rows.insert(all, (account, hold), sum);
+            self.incoming_index.payees.set(place, self.accounts.get(account).map(|row| row.member));
             self.incoming_index.sums.add(account, sum);
         }
     }

@@ -9,6 +9,7 @@
 //! | `pause` | Whose payments wait after a loss |
 //! | `dedup_window`, `payments`, `basis` | The latest decisions |
 //! | `holds`, `incoming` | The open holds, and the room that they reserve in the accounts that they will credit |
+//! | `hold_listing` | A member's list of those |
 //! | `shared_rows`, `checked_table`, `expiries` | The flat tables in which those lie |
 //! | `new_records` | The records that are on their way to the archive |
 //! | `feeds`, `declines`, `skip_links`, `runs_by_account`, `first_openings` | What leads a query to those records |
@@ -31,6 +32,7 @@ pub(crate) mod directory;
 pub(crate) mod expiries;
 pub(crate) mod feeds;
 pub(crate) mod first_openings;
+pub(crate) mod hold_listing;
 pub(crate) mod holds;
 pub(crate) mod incoming;
 mod invariants;
@@ -167,9 +169,13 @@ impl Books {
             directory: Directory::of(&accounts),
             mandates: Mandates::default(),
             answers: BindingAnswers::default(),
-            accounts,
             hold_index: HoldIndex::of(&state.payments.holds),
-            incoming_index: state.incoming.as_ref().map(IncomingIndex::of).unwrap_or_default(),
+            incoming_index: state
+                .incoming
+                .as_ref()
+                .map(|it| IncomingIndex::of(it, &accounts))
+                .unwrap_or_default(),
+            accounts,
             state,
             records: NewRecords::at(archive_end),
         }

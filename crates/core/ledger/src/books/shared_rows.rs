@@ -11,10 +11,12 @@ use std::fmt;
 use std::hash::Hash;
 use std::sync::Arc;
 
+use model::MemberId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::books::cache::prefetch;
 use crate::books::checked_table::CheckedTable;
+use crate::books::work;
 
 const PAGE_ROWS: usize = u32::BITS as usize;
 
@@ -171,6 +173,47 @@ impl RowIndex {
 impl fmt::Debug for RowIndex {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.places.fmt(formatter)
+    }
+}
+
+/// Whose row lies in each place, or last did. At two bytes a row, it is searched far faster than the rows.
+#[derive(Default)]
+pub(crate) struct RowOwners(Vec<[Option<MemberId>; PAGE_ROWS]>);
+
+impl RowOwners {
+    #[inline]
+    pub fn set(&mut self, place: usize, owner: Option<MemberId>) {
+        if self.0.len() <= place / PAGE_ROWS {
+            self.0.resize(place / PAGE_ROWS + 1, [None; PAGE_ROWS]);
+        }
+        self.0.as_flattened_mut()[place] = owner;
+    }
+
+    /// Visits only the member's own rows.
+    pub fn rows_of<'a, K, V>(
+        &'a self,
+        member: MemberId,
+        rows: &'a SharedRows<K, V>,
+    ) -> impl Iterator<Item = &'a (K, V)> {
+        let pages = self.0.iter().zip(&rows.pages);
+        pages.flat_map(move |(owners, page)| {
+            let bit = |(row, &owner)| u32::from(owner == Some(member)) << row;
+            let mut own =
+                page.used & owners.iter().enumerate().map(bit).fold(0, |all, it| all | it);
+            std::iter::from_fn(move || {
+                let row = page.rows.0.get(own.trailing_zeros() as usize)?;
+                own &= own - 1;
+                work::count(1);
+                Some(row)
+            })
+        })
+    }
+}
+
+/// The places differ between replicas, so it shows nothing.
+impl fmt::Debug for RowOwners {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("RowOwners")
     }
 }
 

@@ -11,5 +11,6 @@ pub mod codec;
 pub mod decline;
 pub mod follow_up;
 pub mod notice;
+pub(crate) mod open_hold;
 pub mod step;
 pub mod terms;

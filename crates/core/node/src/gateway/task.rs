@@ -16,7 +16,7 @@ use super::operator::OperatorTask;
 use super::own_account::OwnAccountTask;
 use super::payment::PaymentTask;
 use super::proposal::ProposalTask;
-use super::queries::{Accounts, Declines, Feed, HistoryQuery, Lookup, Statement};
+use super::queries::{Accounts, Declines, Feed, HistoryQuery, Holds, Lookup, Statement};
 use crate::gateway::Outbox;
 use crate::message::{Query, Response};
 use crate::offer::Asked;
@@ -196,6 +196,9 @@ impl Task {
             }
             MemberCall::Declines { span, after, limit } => {
                 Self::query(Declines::new(member, span, &after, limit, config)?)
+            }
+            MemberCall::Holds { side, after, limit } => {
+                Self::query(Holds::new(member, side, &after, limit, config)?)
             }
             MemberCall::Open(account) => {
                 Self::OwnAccount(OwnAccountTask::open(member, account).into())

@@ -169,7 +169,7 @@ pub fn confirmed_json(replayed: bool) -> Value {
     sorted(Confirmed { outcome: "done", replayed })
 }
 
-async fn ask(session: Caller, member: &str, call: MemberCall) -> Response {
+pub(super) async fn ask(session: Caller, member: &str, call: MemberCall) -> Response {
     let member = text::member(member)?;
     match session.call(Call::Member(member, call.into())).await {
         Reply::Member(reply) => Ok(Json(member_json(member, &reply)?)),
@@ -302,6 +302,7 @@ pub fn member_json(member: MemberId, reply: &MemberReply) -> Result<Value, Probl
         &MemberReply::Changed { replayed, block_revision, saved_at_standby } => {
             sorted(OwnChangeResult { outcome: "done", replayed, block_revision, saved_at_standby })
         }
+        MemberReply::Holds(list) => sorted(super::holds::HoldList::from(list)),
         &MemberReply::Refused(why) => return Err(why.into()),
     })
 }

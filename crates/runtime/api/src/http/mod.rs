@@ -8,6 +8,7 @@ mod backup;
 mod certificates;
 mod console;
 mod health;
+mod holds;
 mod low_limits;
 pub(crate) mod members;
 #[cfg(test)]

@@ -25,8 +25,8 @@ use super::postings::{DecisionJson, FeedJson, StatementJson};
 use super::proposals::ProposalJson;
 use super::{
     AccountJson, BatchResults, Caller, ErrorResponse, OPENAPI, OpeningResults, Shared,
-    TransferResult, admin, backup, certificates, console, health, members, pages, payments, policy,
-    proposals, refuse, request, standby, upgrade, verdicts, verification, vouch,
+    TransferResult, admin, backup, certificates, console, health, holds, members, pages, payments,
+    policy, proposals, refuse, request, standby, upgrade, verdicts, verification, vouch,
 };
 use crate::admin_json::{ChangeResult, Cutoff, CutoffList};
 use crate::audit_json::AuditPage;
@@ -85,6 +85,8 @@ pub(super) fn all() -> Vec<Route> {
             .types::<(), members::Position>(),
         get("/v1/members/{member}/declines", ListDeclines, members::declines)
             .types::<members::DeclinesParameters, members::DeclineList>(),
+        get("/v1/members/{member}/holds", ListHolds, holds::list)
+            .types::<holds::HoldsParameters, holds::HoldList>(),
         get("/v1/members/{member}/accounts", ListAccounts, members::accounts)
             .types::<members::AccountsParameters, members::AccountList>(),
         post("/v1/members/{member}/accounts", OpenOwnAccount, members::open)

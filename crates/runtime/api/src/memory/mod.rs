@@ -84,6 +84,7 @@ impl Memory {
             Reply::Member(reply) => match &**reply {
                 MemberReply::Accounts(list) => size_of_val(&list.accounts[..]),
                 MemberReply::Declines(list) => size_of_val(&list.declines[..]),
+                MemberReply::Holds(list) => size_of_val(&list.holds[..]),
                 _ => 0,
             },
             Reply::Payment(reply) => match &**reply {

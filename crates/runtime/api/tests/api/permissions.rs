@@ -265,6 +265,7 @@ pub fn rpcs() -> Vec<(&'static str, Vec<u8>, Option<call::Kind>)> {
             Kind::Declines,
             proto::DeclinesQuery { member: 7, ..Default::default() },
         ),
+        both("ListHolds", Kind::Holds, proto::HoldsQuery { member: 7, ..Default::default() }),
         both("ChangeOwnAccount", Kind::OwnChange, own_change),
         both(
             "ConfirmBlocks",

@@ -8,7 +8,7 @@ use service::{AccountList, Call, Cursor, DeclineList, MemberCall, MemberReply};
 
 use super::pages::{cursor, page_limit, time_span};
 use super::payments::{optional, text};
-use super::{Numbered, decode_account, decode_transfer, encode_account, encode_id};
+use super::{Numbered, decode_account, decode_transfer, encode_account, encode_id, holds};
 use crate::Problem;
 use crate::proto::block_confirmation::{Empty, Of};
 use crate::proto::own_change::Action;
@@ -34,13 +34,16 @@ pub(super) fn encode_call(member: MemberId, call: &MemberCall) -> call::Kind {
                 to_unix_ms: span.to.map(|it| it.0),
             })
         }
+        MemberCall::Holds { side, ref after, limit } => {
+            call::Kind::Holds(holds::encode_query(member, side, after, limit))
+        }
         MemberCall::Open(account) => change(Action::Open(account.get()), None),
         MemberCall::Block(account, seen) => change(Action::Block(account.get()), seen),
         MemberCall::Unblock(account, seen) => change(Action::Unblock(account.get()), Some(seen)),
     }
 }
 
-fn call_of(member: u32, call: MemberCall) -> Result<Call, Problem> {
+pub(super) fn call_of(member: u32, call: MemberCall) -> Result<Call, Problem> {
     Ok(Call::Member(u64::from(member).try_into()?, call.into()))
 }
 
@@ -116,6 +119,7 @@ pub(super) fn encode_reply(reply: MemberReply) -> reply::Kind {
                 saved_at_standby,
             })
         }
+        MemberReply::Holds(list) => reply::Kind::Holds(holds::encode_list(list)),
         MemberReply::Refused(why) => reply::Kind::OwnRefused(Problem::from(why).into()),
     }
 }
@@ -211,6 +215,6 @@ pub(super) fn decode_declines(list: proto::DeclineList) -> Option<MemberReply> {
     }))
 }
 
-fn next(cursor: String) -> Option<Cursor> {
+pub(super) fn next(cursor: String) -> Option<Cursor> {
     (!cursor.is_empty()).then_some(Cursor(cursor))
 }

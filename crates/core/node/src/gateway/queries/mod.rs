@@ -1,5 +1,5 @@
 //! The calls that read the past: a lookup, and a page of a feed, of a statement, or of a member's
-//! accounts or declines.
+//! accounts, declines or open holds.
 //!
 //! Like every task, each may be restarted at any step, and may get a
 //! response late or twice.
@@ -8,6 +8,7 @@ mod accounts;
 mod cursor;
 mod declines;
 mod feed;
+mod holds;
 mod lookup;
 mod statement;
 
@@ -20,6 +21,7 @@ pub(super) use self::declines::Declines;
 #[cfg(feature = "simulation")]
 pub use self::feed::cursor_of_a_lost_history;
 pub(super) use self::feed::{Feed, LiveFeeds};
+pub(super) use self::holds::Holds;
 pub(super) use self::lookup::Lookup;
 pub(super) use self::statement::Statement;
 use crate::gateway::Outbox;

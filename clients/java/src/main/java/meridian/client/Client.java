@@ -358,6 +358,20 @@ public final class Client implements AutoCloseable {
         .map(reply -> Codec.accountsPage(reply.getAccounts()));
   }
 
+  /**
+   * Reads a member's open holds, in no useful order. One that is open throughout comes once. This
+   * blocks while it fetches a page.
+   */
+  public Stream<OpenHold> holds(int member, OpenHold.Side side) {
+    var query = Wire.HoldsQuery.newBuilder().setMember(member);
+    query.setSide(Wire.HoldsQuery.Side.valueOf("SIDE_" + side));
+    return pages(
+            after -> Wire.Call.newBuilder().setHolds(query.setAfter(after)),
+            KindCase.HOLDS,
+            reply -> reply.getHolds().getNext())
+        .flatMap(reply -> reply.getHolds().getHoldsList().stream().map(Codec::openHold));
+  }
+
   /** Reads a member's declined debits from {@code start} on and before {@code end}. */
   public Stream<DeclinesPage> declines(int member, Instant start, Instant end) {
     var query = Wire.DeclinesQuery.newBuilder().setMember(member);

@@ -177,6 +177,10 @@ final class Codec {
     return new StatementPage(postings(page.getPostingsList()), opening, page.getIsFinal());
   }
 
+  static OpenHold openHold(Wire.OpenHold it) {
+    return new OpenHold(id(it.getTransfer()), it.getAccount(), it.getAmount());
+  }
+
   static DeclinesPage declinesPage(Wire.DeclineList page) {
     var declines = page.getDeclinesList().stream().map(Codec::decline).toList();
     return new DeclinesPage(declines, time(page.getListedAfterUnixMs()), page.getIsFinal());
