@@ -1142,7 +1142,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-901](bugs/storage-901-a-fetch-overtook-records-in-the-middle-of-an-epoch.md) | A fetch overtook the last records of a replay that had stopped in the middle of an epoch | Fixed |
 | [storage-1380](bugs/storage-1380-a-gap-closed-over-records-that-were-only-cached.md) | After a failed fsync, a gap closed over records that were only in the cache | Fixed |
 | [storage-1381](bugs/storage-1381-a-repair-went-to-a-deleted-file.md) | A repair went to a file that had been deleted | Fixed |
-| [storage-1382](bugs/storage-1382-a-refilled-node-may-report-false-damage.md) | With object storage, a refilled node may report damage that it does not have | Open |
+| [storage-1382](bugs/storage-1382-a-refilled-node-may-report-false-damage.md) | With object storage, a refilled node reported damage that it did not have | Fixed |
 
 ## How to read an entry
 

@@ -2,7 +2,7 @@
 
 - A model that wrote none of this code read it, and ran [scenarios](../experiments/storage-faults/README.md) on real processes with faulty disks.
 - No acknowledged transfer was lost, and no answer was wrong: 13 million transfers, 5.9 million retries of old IDs, 65 power cuts and 54 injuries to files.
-- It fixed [1380](../bugs/storage-1380-a-gap-closed-over-records-that-were-only-cached.md) and [1381](../bugs/storage-1381-a-repair-went-to-a-deleted-file.md), and left [1382](../bugs/storage-1382-a-refilled-node-may-report-false-damage.md) open.
+- It fixed [1380](../bugs/storage-1380-a-gap-closed-over-records-that-were-only-cached.md) and [1381](../bugs/storage-1381-a-repair-went-to-a-deleted-file.md), and found [1382](../bugs/storage-1382-a-refilled-node-may-report-false-damage.md).
 
 ## The runs
 

@@ -26,8 +26,12 @@ impl Archive {
         let local = self.watermark().offset();
         let first = (*next).max(local.0 / SEGMENT_LEN);
         *next = (first + STEP_SEGMENTS).min(self.confirmed().0 / SEGMENT_LEN);
-        // Another error is left to the scrub.
-        let len_of = |segment| self.segments.len_of(segment).unwrap_or(SEGMENT_LEN);
+        // A refilled disk has nothing below the watermark. Another error is left to the scrub.
+        let len_of = |segment: u64| {
+            let start = segment * SEGMENT_LEN;
+            let from = if segment == local.0 / SEGMENT_LEN { local.0 } else { start };
+            self.segments.len_from(from).unwrap_or(SEGMENT_LEN)
+        };
         for segment in (first..*next).filter(|&it| len_of(it) < SEGMENT_LEN) {
             let hole = ArchiveOffset(segment * SEGMENT_LEN + len_of(segment));
             if hole <= local {
@@ -42,7 +46,7 @@ impl Archive {
 
 #[cfg(test)]
 mod tests {
-    use ledger::{ArchiveBatch, PartitionId, Record, Timestamp};
+    use ledger::{ArchiveBatch, PartitionId, Record, Timestamp, Uploaded, Watermark};
 
     use super::*;
     use crate::archive::{Runs, Segments};
@@ -74,5 +78,32 @@ mod tests {
         assert!(
             matches!(archive.damage_to_repair()[..], [at] if starts.contains(&at.offset()) || at.offset() == batch.end())
         );
+    }
+
+    /// A refill copies only the last bytes of the watermark's segment, so a hole lies before them.
+    #[test]
+    fn a_refilled_archive_is_damaged_at_its_watermark_only_if_it_lacks_those_bytes() {
+        let (dir, local) = (tempfile::tempdir().unwrap(), ArchiveOffset(SEGMENT_LEN - 7));
+        let (data_dir, partition) = (DataDir::unlocked(dir.path()), PartitionId(0));
+        let (segments, mut batch, mut watermark) = (
+            Segments::at(data_dir.archive(partition)),
+            ArchiveBatch::at(local),
+            Watermark::default(),
+        );
+        create_dir(&data_dir.archive(partition)).unwrap();
+        watermark.raise(Uploaded::new(1, ArchiveOffset(0), local));
+        segments.raise_watermark(&watermark).unwrap();
+        (0..1_000).for_each(|it| _ = batch.push(&Record::Index([it; _])));
+        segments.write(local.0, &batch.bytes, &[]).unwrap();
+        let runs = Runs::open(data_dir.index(partition), Reaper::start().unwrap()).unwrap();
+        runs.add([].into_iter(), batch.end(), Timestamp(0)).unwrap();
+
+        let archive = Archive::open(&data_dir, partition, batch.end(), runs).unwrap();
+        let control = Control::new(dir.path().into(), drop, drop);
+        archive.take_inventory(&mut 0, &control);
+        assert!(!archive.has_noted_damage());
+        fs_err::remove_file(segments.place_of(local.0).0).unwrap();
+        archive.take_inventory(&mut 0, &control);
+        assert!(archive.damage_to_repair() == [RecordStart::known(local)]);
     }
 }
