@@ -96,11 +96,11 @@ impl ser::Error for Refused {
 type Written = Result<(), Refused>;
 
 /// The highest bit of each byte, which says that another byte of the number follows.
-pub(crate) const MORE: u64 = 0x8080_8080_8080_8080;
+pub const MORE: u64 = 0x8080_8080_8080_8080;
 
 /// Moves each seven of the lowest 56 bits into a byte of their own.
 #[inline]
-fn spread(bits: u64) -> u64 {
+pub fn spread(bits: u64) -> u64 {
     let bits = bits & 0x0fff_ffff | (bits & 0x00ff_ffff_f000_0000) << 4;
     let bits = bits & 0x0000_3fff_0000_3fff | (bits & 0x0fff_c000_0fff_c000) << 2;
     bits & 0x007f_007f_007f_007f | (bits & 0x3f80_3f80_3f80_3f80) << 1

@@ -9,14 +9,12 @@ pub mod fixed;
 mod frame;
 
 pub use self::checksum::Checksum;
-pub use self::encoder::{Sink, encode};
+pub use self::encoder::{MORE, Sink, encode, gather, spread};
 pub use self::frame::{FRAME_ROOM, Frame};
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
-
-use self::encoder::{MORE, gather};
 
 /// Bytes that are intact, and that this release cannot read. They are not damage: another release
 /// wrote them, and its copies on the other nodes are no different. Nothing may move or replace them.

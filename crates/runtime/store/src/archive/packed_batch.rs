@@ -84,7 +84,7 @@ impl Archive {
         while block_of(at).end <= end.0.min(from.0 + RECORDS_LEN_MAX)
             && pieces.iter().map(Vec::len).sum::<usize>() <= PIECES_LEN_MAX
             && let Some(packed) = self.segments.read_packed(&mut last, at)
-            && let Some(block) = Unpacker::new(at, packed.clone())
+            && let Some(block) = Unpacker::new(at, &packed)
             && let Some(straddling) = block.straddling_record(first)
         {
             pieces.push(packed);
@@ -109,7 +109,7 @@ impl ReceivedBatch {
         while records.len() < len {
             let (at, packed) = (start.0 + records.len() as u64, pieces.number()?);
             let packed = pieces.bytes(packed)?;
-            let mut piece = Unpacker::new(at, packed.to_vec())?;
+            let mut piece = Unpacker::new(at, packed)?;
             records.extend_from_slice(piece.read_all().filter(|it| !it.is_empty())?);
             if piece.range() == block_of(at) {
                 blocks.push((at, packed.to_vec()));

@@ -39,13 +39,20 @@ impl PackedFile {
         Ok(place_in(entry))
     }
 
+    /// Whether any block with some of these bytes may be listed. It takes one read, however many there are.
+    pub fn may_list_any(&self, bytes: Range<u64>) -> bool {
+        let blocks = bytes.end.div_ceil(BLOCK_LEN) - bytes.start / BLOCK_LEN;
+        let mut entries = vec![0; blocks as usize * ENTRY_LEN];
+        let read = read_some(&self.0, &mut entries, entry_of(bytes.start));
+        read.is_err() || entries.iter().any(|&it| it != 0)
+    }
+
     /// The bytes in the block's place. Nothing has checked them.
     pub fn read(&self, at: u64) -> io::Result<Option<Vec<u8>>> {
         let Some(place) = self.place_of(at)? else { return Ok(None) };
         let len = PACKED_LEN_MAX.min((place.end - place.start) as usize);
-        // The unpacker adds a little.
-        let mut packed = vec![0; len + 64];
-        let len = read_some(&self.0, &mut packed[..len], place.start)?;
+        let mut packed = vec![0; len];
+        let len = read_some(&self.0, &mut packed, place.start)?;
         packed.truncate(len);
         Ok(Some(packed))
     }
@@ -53,7 +60,7 @@ impl PackedFile {
     /// It is `None` unless the block is listed and intact.
     pub fn open_block(&self, at: u64) -> io::Result<Option<Unpacker>> {
         let start = block_of(at).start;
-        let unpacker = self.read(at)?.and_then(|packed| Unpacker::new(start, packed));
+        let unpacker = self.read(at)?.and_then(|packed| Unpacker::new(start, &packed));
         Ok(unpacker.filter(|it| it.range() == block_of(at)))
     }
 

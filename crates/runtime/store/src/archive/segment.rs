@@ -147,20 +147,26 @@ impl Segment {
         packer: &mut Packer,
     ) -> io::Result<Range<u64>> {
         let (mut packed, mut repeated, mut has_written_plain) = (Vec::new(), Vec::new(), false);
+        // Nearly every write goes where neither file has anything, and then looks at no single block.
+        let range = start..start + bytes.len() as u64;
+        let may_be_listed = self.packed()?.is_some_and(|it| it.may_list_any(range));
+        let plain_len = self.plain()?.map_or(Ok(0), |it| it.metadata().map(|it| it.len()))?;
         for (at, part) in blocks(start, bytes.len()) {
             let (part, block) = (&bytes[part], block_of(at).start);
             // A block that cannot be read is replaced like a damaged one.
-            if let Some(unpacked) = self.packed()?.and_then(|it| it.unpack(at).ok()?) {
+            if may_be_listed
+                && let Some(unpacked) = self.packed()?.and_then(|it| it.unpack(at).ok()?)
+            {
                 if unpacked[(at - block) as usize..].starts_with(part) {
                     repeated.push(block);
                     continue;
                 }
                 self.unlist(block, &unpacked)?;
             }
-            let held = self.read_plain(at, part.len())?;
-            let is_new = held.is_some_and(|it| {
-                it != part && it.iter().zip(part).all(|(&a, &b)| a == 0 || a == b)
-            });
+            let is_new = at % SEGMENT_LEN >= plain_len
+                || self.read_plain(at, part.len())?.is_some_and(|it| {
+                    it != part && it.iter().zip(part).all(|(&a, &b)| a == 0 || a == b)
+                });
             if is_new && part.len() as u64 == BLOCK_LEN {
                 let given = given.iter().find(|it| it.0 == at).cloned();
                 packed.push(given.unwrap_or_else(|| (at, packer.pack(at, part))));

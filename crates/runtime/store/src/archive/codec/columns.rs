@@ -1,126 +1,121 @@
 //! A column of numbers, in a code of bits that is fitted to that column.
 //!
-//! A number is stored as its distance from the column's least. That distance has a *class*, which is how
-//! many bits it has beyond the column's `low` ones. The class comes first, in a fixed width, and the bits below the
+//! A number is stored as its distance from the column's least, plus `2^low`. That sum has a *class*, which is how
+//! far its leading one lies above bit `low`. The class comes first, in a fixed width, and the bits below the
 //! leading one follow. So a constant costs nothing, evenly spread numbers cost their width, and amounts of
-//! every size cost their own length and a few bits.
+//! every size cost their own length and a few bits. A *stray*, which is far from the others, has the highest
+//! class and all its 64 bits.
 //!
 //! There are no tables to build, so a reader that wants only a block's first records pays only for those.
 
 use ledger::encoding::{Decoder, Sink};
 
-/// A reader loads eight bytes at a time, so this many must follow the last column in memory.
-pub const PADDING: usize = 16;
-/// Enough for all 65 classes.
-const WIDTH_MAX: u32 = 7;
-/// What one load is sure to hold, wherever in a byte it begins.
-const LOAD_BITS: u32 = 56;
-/// For each length, that many of the lowest bits. A lookup is quicker than a shift.
-const MASKS: [u64; 256] = {
-    let (mut masks, mut len) = ([u64::MAX; 256], 0);
-    while len < 64 {
-        masks[len] = (1 << len) - 1;
-        len += 1;
-    }
-    masks
-};
+use super::words::{Room, word_at};
+
+/// A number is a stray if it is this far from a typical one. Any other fits in one load with its class.
+const STRAY_FROM: u64 = 1 << 47;
+/// Enough for the classes of all those, and of strays.
+const WIDTH_MAX: u8 = 6;
+/// How many numbers decide a code's width.
+const SAMPLE_LEN: usize = 32;
+const NO_CLASS: u8 = u8::MAX;
 
 #[derive(Clone, Copy, Default)]
 struct Code {
-    least: u64,
-    low: u32,
-    /// The bits of a class.
-    width: u32,
+    /// The least number, less `2^low`.
+    base: u64,
+    low: u8,
+    /// The bits of a class, and a mask of them.
+    width: u8,
+    classes: u8,
+    stray_class: u8,
 }
 
 impl Code {
-    /// The code that takes the fewest bits for these numbers.
-    fn fit(numbers: &[u64]) -> Self {
-        let (least, mut counts) = (numbers.iter().copied().min().unwrap_or(0), [0_u32; 65]);
-        for number in numbers {
-            let count = &mut counts[bits_in(number.wrapping_sub(least)) as usize];
-            *count = count.wrapping_add(1);
+    fn new(least: u64, low: u8, width: u8, has_strays: bool) -> Self {
+        let classes = (1 << width) - 1;
+        let stray_class = if has_strays { classes } else { NO_CLASS };
+        Self { base: least.wrapping_sub(1 << low), low, width, classes, stray_class }
+    }
+
+    /// Returns a short code for these numbers, their least, and the greatest distance of one that is no stray.
+    fn fit(numbers: &[u64]) -> (Self, u64, u64) {
+        let mut three = [0, numbers.len() / 2, numbers.len() - 1].map(|it| numbers[it]);
+        three.sort_unstable();
+        let origin = three[1].wrapping_sub(STRAY_FROM);
+        let places = numbers.iter().map(|it| it.wrapping_sub(origin));
+        let (first, mut last) =
+            places.clone().fold((u64::MAX, 0), |(first, last), it| (it.min(first), it.max(last)));
+        let has_strays = last >= 2 * STRAY_FROM;
+        if has_strays {
+            last = places.filter(|&it| it < 2 * STRAY_FROM).fold(first, u64::max);
         }
-        let longest = counts.iter().rposition(|&it| it > 0).unwrap_or(0) as u32;
-        let code =
-            |width: u32| Self { least, low: longest.saturating_sub((1_u32 << width) - 1), width };
-        let cost = |&Self { low, width, .. }: &Self| -> u32 {
-            let each = (0..=longest).map(|len| width + low.max(len.saturating_sub(1)));
-            each.zip(counts).map(|(bits, count)| bits * count).sum()
+        let (least, longest) = (origin.wrapping_add(first), bits_in(last - first));
+
+        let mut lens = [0; SAMPLE_LEN];
+        for (place, len) in lens.iter_mut().enumerate() {
+            let number = numbers[place.wrapping_mul(numbers.len()) / SAMPLE_LEN];
+            *len = bits_in(number.wrapping_sub(least) / 2);
+        }
+        let low = |width: u8| longest.saturating_sub((1 << width) - 1 - u8::from(has_strays));
+        let cost = |&width: &u8| {
+            let low = low(width);
+            let bits = lens.iter().map(|&it| u16::from(it.max(low).wrapping_add(width)));
+            bits.fold(0, u16::wrapping_add)
         };
-        (0..=bits_in(longest.into())).map(code).min_by_key(cost).expect("there is a width of 0")
+        let width = (u8::from(has_strays)..=WIDTH_MAX).min_by_key(cost).expect("there are some");
+        (Self::new(least, low(width), width, has_strays), least, last - first)
     }
 }
 
-/// Appends the column's code and length to `header`, and its bits to `body`.
-pub fn write(numbers: &[u64], header: &mut Vec<u8>, body: &mut BitWriter) {
-    let (Code { least, low, width }, start) = (Code::fit(numbers), body.len());
-    if low + width > 0 {
-        let mut bits = std::mem::take(body);
-        for distance in numbers.iter().map(|it| it.wrapping_sub(least)) {
-            let class = bits_in(distance).saturating_sub(low);
-            let (len, class) = (low.wrapping_add(class.saturating_sub(1)), u64::from(class));
-            let rest = distance & mask(len);
-            match width.wrapping_add(len) {
-                total @ ..=LOAD_BITS => bits.push(class | rest.wrapping_shl(width), total),
-                _ => {
-                    bits.push(class | (rest & mask(32)) << width, width + 32);
-                    bits.push(rest >> 32, len - 32);
-                }
-            }
+/// Appends the column's code and length to `header`, and writes its bits at the start of `body`. Returns how many
+/// bytes those take. There must be numbers, and nine bytes of room for each and for one more.
+pub fn write(numbers: &[u64], header: &mut Vec<u8>, body: &mut [u8]) -> usize {
+    let (Code { base, low, width, stray_class, .. }, least, distance_max) = Code::fit(numbers);
+    let mut bits = BitWriter { body, len: 0, held: 0, held_len: 0 };
+    let (low_bits, width_bits) = (u32::from(low), u32::from(width));
+    for &number in if low + width > 0 { numbers } else { &[] } {
+        if number.wrapping_sub(least) > distance_max {
+            std::hint::cold_path();
+            bits.push(u64::from(stray_class) | number << 32 >> 32 << width, width_bits + 32);
+            bits.push(number >> 32, 32);
+            continue;
         }
-        *body = bits;
+        let sum = number.wrapping_sub(base);
+        let len = (sum | 1).ilog2();
+        let class = u64::from(len.wrapping_sub(low_bits));
+        bits.push(class | (sum ^ 1 << len).wrapping_shl(width_bits), len.wrapping_add(width_bits));
     }
-    body.end_byte();
+    let len = bits.len + usize::from(bits.held_len > 0);
     header.number(least);
-    header.byte(width as u8);
-    header.byte(low as u8);
-    header.number((body.len() - start) as u64);
+    header.byte(width << 1 | u8::from(stray_class != NO_CLASS));
+    header.byte(low);
+    header.number(len as u64);
+    len
 }
 
-#[derive(Default)]
-pub struct BitWriter {
-    /// It goes on beyond `len`, with room for more.
-    room: Vec<u8>,
+struct BitWriter<'a> {
+    body: &'a mut [u8],
+    /// The bytes that are complete.
     len: usize,
-    /// Less than a byte.
+    /// Less than a byte, which has been written too.
     held: u64,
     held_len: u32,
 }
 
-impl BitWriter {
+impl BitWriter<'_> {
     /// Takes the lowest `len` bits, at most 56. The others must be zero.
     #[inline(always)]
-    pub fn push(&mut self, bits: u64, len: u32) {
+    fn push(&mut self, bits: u64, len: u32) {
         let (all, all_len) =
             (self.held | bits.wrapping_shl(self.held_len), self.held_len.wrapping_add(len));
-        if self.room.len() < self.len.wrapping_add(8) {
-            self.room.resize(2 * self.len + 8, 0);
-        }
-        self.room[self.len..][..8].copy_from_slice(&all.to_le_bytes());
+        self.body[self.len..self.len.wrapping_add(8)].copy_from_slice(&all.to_le_bytes());
         self.len = self.len.wrapping_add(all_len as usize / 8);
         (self.held, self.held_len) = (all.wrapping_shr(all_len & !7), all_len % 8);
     }
-
-    pub fn end_byte(&mut self) {
-        self.push(0, (8 - self.held_len) % 8);
-    }
-
-    /// The bytes that are complete.
-    pub fn bytes(&self) -> &[u8] {
-        &self.room[..self.len]
-    }
-
-    fn len(&self) -> usize {
-        self.len
-    }
-
-    pub fn clear(&mut self) {
-        (self.len, self.held, self.held_len) = (0, 0, 0);
-    }
 }
 
-/// A place in a column. By default it reads only zeros.
+/// A place in a column.
 #[derive(Clone, Copy, Default)]
 pub struct Cursor {
     code: Code,
@@ -130,11 +125,11 @@ pub struct Cursor {
 impl Cursor {
     /// Reads what [`write()`] has put in the header, for bits that begin at byte `start`, and moves that past them.
     pub fn open(header: &mut Decoder, start: &mut usize) -> Option<Self> {
-        let (least, width, low) = (header.wide_number()?, header.word(1)?, header.word(1)?);
-        let code = Code { least, low: low as u32, width: width as u32 };
-        let cursor = Self { code, bit: 8 * *start };
+        let (least, form, low) = (header.wide_number()?, header.word(1)?, header.word(1)?);
+        let (width, low, bit) = (form as u8 >> 1, low as u8, 8 * *start);
         *start += usize::from(u16::try_from(header.wide_number()?).ok()?);
-        (code.low <= u64::BITS && code.width <= WIDTH_MAX).then_some(cursor)
+        (low < 64 && width <= WIDTH_MAX)
+            .then(|| Self { code: Code::new(least, low, width, form & 1 == 1), bit })
     }
 
     /// For bits that begin this many bytes later.
@@ -144,42 +139,36 @@ impl Cursor {
 
     /// Whatever the bytes are, this returns some number.
     #[inline(always)]
-    pub fn next(&mut self, bytes: &[u8]) -> u64 {
-        let (Code { least, low, width }, start) = (self.code, self.bit);
-        let word = load(bytes, start);
-        let class = (word & mask(width)) as u32;
-        let has_lead = u32::from(class > 0);
-        let len = low.wrapping_add(class).wrapping_sub(has_lead);
-        let total = width.wrapping_add(len);
-        self.bit = start.wrapping_add(total as usize);
-        let bits = match total {
-            ..=LOAD_BITS => word.wrapping_shr(width),
-            _ => load_long(bytes, start + width as usize),
-        };
-        let lead = mask(len).wrapping_add(1) & u64::from(has_lead).wrapping_neg();
-        least.wrapping_add(bits & mask(len) | lead)
+    pub fn next(&mut self, bytes: &Room) -> u64 {
+        let Code { base, low, width, classes, stray_class } = self.code;
+        let word = load(bytes, self.bit);
+        let class = word as u8 & classes;
+        if class == stray_class {
+            return self.next_stray(bytes);
+        }
+        let len = low.wrapping_add(class);
+        self.bit = self.bit.wrapping_add(len.wrapping_add(width).into());
+        let lead = 1_u64.wrapping_shl(len.into());
+        base.wrapping_add(word.wrapping_shr(width.into()) & lead.wrapping_sub(1) | lead)
+    }
+
+    #[cold]
+    fn next_stray(&mut self, bytes: &Room) -> u64 {
+        let start = self.bit + usize::from(self.code.width);
+        self.bit = start + 64;
+        load(bytes, start) << 32 >> 32 | load(bytes, start + 32) << 32
     }
 }
 
-/// At least 56 bits from this one on, or zeros beyond the end.
+/// At least 56 bits from this one on.
 #[inline(always)]
-pub fn load(bytes: &[u8], bit: usize) -> u64 {
-    let eight = bytes.get(bit / 8..bit / 8 + 8).and_then(|it| it.try_into().ok());
-    u64::from_le_bytes(eight.unwrap_or_default()) >> (bit % 8)
-}
-
-fn load_long(bytes: &[u8], bit: usize) -> u64 {
-    load(bytes, bit) & mask(32) | load(bytes, bit + 32) << 32
+fn load(bytes: &Room, bit: usize) -> u64 {
+    word_at(bytes, bit / 8) >> (bit % 8)
 }
 
 #[inline(always)]
-fn mask(len: u32) -> u64 {
-    MASKS[usize::from(len as u8)]
-}
-
-#[inline(always)]
-fn bits_in(number: u64) -> u32 {
-    u64::BITS - number.leading_zeros()
+fn bits_in(number: u64) -> u8 {
+    (u64::BITS - number.leading_zeros()) as u8
 }
 
 #[cfg(test)]
@@ -190,11 +179,11 @@ mod tests {
 
     /// Returns how many bytes the numbers took.
     fn round_trip(numbers: &[u64]) -> usize {
-        let (mut header, mut body, mut end) = (Vec::new(), BitWriter::default(), 0);
-        write(numbers, &mut header, &mut body);
+        let (mut header, mut body, mut end) = (Vec::new(), [0xff; size_of::<Room>()], 0);
+        let len = write(numbers, &mut header, &mut body[..9 * (numbers.len() + 1)]);
         let mut cursor = Cursor::open(&mut Decoder(&header), &mut end).unwrap();
-        assert_eq!(end, body.len());
-        let body = [body.bytes(), &[0xff; PADDING]].concat();
+        assert_eq!(end, len);
+        body[len..].fill(0xff);
         assert_eq!(Vec::from_iter(numbers.iter().map(|_| cursor.next(&body))), numbers);
         end
     }
@@ -206,7 +195,7 @@ mod tests {
             let (least, shortest) = (dice.random::<u64>(), dice.random_range(0..64));
             let least = least.checked_shr(dice.random_range(0..128)).unwrap_or(0);
             let (longest, zeros) = (dice.random_range(0..=shortest), dice.random());
-            let numbers = Vec::from_iter((0..dice.random_range(0..40)).map(|_| {
+            let numbers = Vec::from_iter((0..dice.random_range(1..40)).map(|_| {
                 let distance = dice.random::<u64>() >> dice.random_range(longest..=shortest);
                 least.wrapping_add(if dice.random_bool(zeros) { 0 } else { distance })
             }));
@@ -219,5 +208,6 @@ mod tests {
         assert_eq!(round_trip(&[u64::MAX; 800]), 0);
         assert_eq!(round_trip(&Vec::from_iter((1 << 40)..(1 << 40) + 1024)), 1024 * 10 / 8);
         assert_eq!(round_trip(&[[0; 799].as_slice(), &[1 << 40]].concat()), 800 * 6 / 8 + 5);
+        assert_eq!(round_trip(&[[1 << 60; 799].as_slice(), &[7]].concat()), 800 / 8 + 8);
     }
 }

@@ -4,591 +4,597 @@
 //! bytes and not as the ledger's types, because stored blocks must stay readable whatever becomes of those. A
 //! record of any other kind is stored whole.
 //!
+//! Packing takes all that is implied on trust, because its caller unpacks the block and compares every byte.
+//!
 //! Invariant: nothing here ever changes, and neither does the order of the columns. A better model needs a new
 //! format byte.
+
+use std::hint::select_unpredictable;
+
+use super::letters::{other_than_digits, restore, shorten, shortened_len};
+use super::model::{Account, Clock, Model, NONE, Payment, Place};
+use super::words::{Room, lowest, word_at};
 
 /// `First` has the numbers from which later ones are counted, and `Rare` those of rare records.
 #[derive(Clone, Copy)]
 #[rustfmt::skip]
 pub enum Column {
-    First, Rare, Kind, IdSeen, Stamp, AccountSeen, Account, Member, Amount, Balance, Cutoff, Time, Previous,
-    SkipLink, KnownChildren, Child, Action, Deadline, Seconds, Outcome, Expiry, TextLen, TextShared,
+    First, Rare, PaymentSeen, Stamp, AccountSeen, NewAccount, Member, Amount, Balance, Tick, Previous, SkipLink,
+    KnownChildren, Child, Action, Deadline, Seconds, Outcome, Expiry, TextForm,
 }
 use Column::*;
 
-pub const COLUMNS: usize = TextShared as usize + 1;
-/// How many members' lists are followed at once. Two that share a place merely cost some bytes.
-const LISTS: usize = 512;
-const FAN_OUT: usize = 16;
-/// The bytes of a time-ordered ID below its stamp.
-const UNSTAMPED_LEN: usize = 10;
-/// A step with more could make too many choices. The ledger writes none.
-const LEGS_MAX: u64 = 8;
+pub const COLUMNS: usize = TextForm as usize + 1;
 
-/// A place in one of the model's tables. No block has this many records.
-pub type Place = u16;
-const NONE: Place = Place::MAX;
+/// What a record says with one bit each. The lowest seven take a byte, and the others a second if any is set.
+pub type Flags = u16;
+/// Two bits of the record's kind are in each byte.
+const KIND: Flags = 3 | 3 << 7;
+const PAYMENT_SEEN: Flags = 1 << 2;
+const PARTY_SEEN: [Flags; 2] = [1 << 3, 1 << 4];
+/// A posting or a notice is the payer's, or a step is a hold.
+const IS_FIRST: Flags = 1 << 5;
+const NEW_TIME: Flags = 1 << 6;
+const NEW_CUTOFF: Flags = 1 << 9;
+/// The ID is time-ordered and the last was not, or the other way round.
+const OTHER_FORM_OF_ID: Flags = 1 << 10;
+const TEXT_SEEN: Flags = 1 << 11;
+/// Each kind has up to three fields that nearly always have the same value.
+const UNUSUAL: [Flags; 3] = [1 << 12, 1 << 13, 1 << 14];
+
+/// Stands for every kind that is stored whole.
+const OTHER_KIND: u64 = 15;
+const FAN_OUT: usize = 16;
+const MARK_LEN: usize = 4;
+/// A step with more is no record of the ledger's.
+const LEGS_MAX: u64 = 8;
+/// How much of a reference can be taken from the last one.
+const SHARED_LEN_MAX: usize = 15;
 
 /// One direction: from a record into the columns, or from the columns into a record.
 ///
 /// A field is first *taken* from the record, then *swapped* with a column, and then *given* to the record. In
-/// each direction, one of taking and giving does nothing.
+/// each direction, one of taking and giving does nothing, and what is taken is then zero. A word is up to eight
+/// bytes, and may have anything above them.
 pub trait Side {
     const PACKS: bool;
 
-    fn take_number(&mut self) -> Option<u64>;
-    fn take_bytes(&mut self, bytes: &mut [u8]) -> Option<()>;
-    /// The bytes that are yet to be taken.
-    fn untaken(&self) -> &[u8];
+    /// The block as far as it is known, and the place of the next byte to be taken or given.
+    fn block(&self) -> (&Room, usize);
+
+    fn take_number(&mut self) -> u64;
+    fn take_word(&mut self, len: usize) -> u64;
 
     /// Stores this number, or ignores it and returns the stored one.
     fn swap(&mut self, column: Column, number: u64) -> u64;
-    /// The same for one bit. A record makes at most 56 such *choices*, which are far quicker than a column.
-    fn choose(&mut self, choice: bool) -> bool;
+    /// The same for the record's flags within this mask, which are far quicker than a column.
+    fn swap_flags(&mut self, mask: Flags, flags: Flags) -> Flags;
     /// The same for bytes that no code would shorten.
-    fn swap_bytes(&mut self, bytes: &mut [u8]) -> Option<()>;
-    /// The same for text, which takes as few bits as the block's alphabet needs.
-    fn swap_letters(&mut self, letters: &mut [u8]);
+    fn swap_word(&mut self, word: u64, len: usize) -> u64;
 
     fn give_number(&mut self, number: u64);
-    fn give_bytes(&mut self, bytes: &[u8]);
-    /// How long the record is so far, while it is being given.
-    fn given_len(&self) -> usize;
+    fn give_word(&mut self, word: u64, len: usize);
 
-    /// A slot of a hash table, which only packing has. It may hold anything at first.
+    /// A slot of a hash table, which only packing has. It may hold anything at first. Two keys that share one
+    /// merely cost some bytes.
     fn slot(&mut self, table: Table, key: u64) -> Option<&mut Place>;
 }
 
 #[derive(Clone, Copy)]
 pub enum Table {
-    Ids,
+    Payments,
     Accounts,
 }
 
-/// What the block has said so far.
-pub struct Model {
-    ids: Vec<SeenId>,
-    accounts: Vec<SeenAccount>,
-    lists: [List; LISTS],
-    /// The offset of each item or index record, and its list's root before it.
-    roots: Vec<(u64, Place)>,
-    /// Only unpacking has these.
-    pub marks: Vec<Mark>,
-    texts: Vec<u8>,
-    last_text: Text,
-    last_list: usize,
-    time: Option<u64>,
-    cutoff: Option<u64>,
-}
-
+/// What all the records of a transfer or a payment repeat.
 #[derive(Clone, Copy)]
-struct SeenId {
-    id: u128,
+struct Terms {
+    id: [u64; 2],
+    /// The debit's account, and the credit's.
+    parties: [u64; 2],
     amount: u64,
-    /// The debit's, and the credit's.
-    accounts: [Place; 2],
-    text: Text,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Text {
-    start: u16,
-    len: u8,
-}
-
-#[derive(Clone, Copy)]
-struct SeenAccount {
-    number: u64,
-    /// Its member, its balance, and the offset of its last record.
-    last: Option<(u64, i64, u64)>,
-}
-
-/// A member's feed, or its list of declines.
-#[derive(Clone, Copy)]
-struct List {
-    key: u32,
-    root: Place,
-    mark: Place,
-}
-
-/// A feed's checksum at one of its items. Most follow from the one before, and are computed only if a reader
-/// wants their record.
-#[derive(Clone, Copy)]
-pub struct Mark {
-    /// The offset of its four bytes.
-    pub at: u64,
-    value: Option<u32>,
-    previous: Place,
-    words: [u64; 5],
-}
-
-impl Default for Model {
-    fn default() -> Self {
-        Self {
-            ids: Vec::with_capacity(512),
-            accounts: Vec::with_capacity(512),
-            lists: [List { key: 0, root: NONE, mark: NONE }; LISTS],
-            roots: Vec::with_capacity(512),
-            marks: Vec::with_capacity(256),
-            texts: Vec::new(),
-            last_text: Text::default(),
-            last_list: 0,
-            time: None,
-            cutoff: None,
-        }
-    }
-}
-
-impl Model {
-    pub fn mark(&mut self, place: usize) -> u32 {
-        let Mark { value, previous, words, .. } = self.marks[place];
-        value.unwrap_or_else(|| {
-            let mut hasher = crc32fast::Hasher::new_with_initial(self.mark(previous.into()));
-            hasher.update(words.map(u64::to_le_bytes).as_flattened());
-            *self.marks[place].value.insert(hasher.finalize())
-        })
-    }
-}
-
-/// Moves the fields of the record at one offset. It fails if they break the ledger's own arithmetic.
+/// Moves the fields of one record. It fails only if the columns are not those of any block.
 pub struct Walk<'a, S> {
     pub side: S,
     pub model: &'a mut Model,
-    pub at: u64,
+    /// The record's place in the block.
+    pub place: Place,
 }
 
 impl<S: Side> Walk<'_, S> {
     #[inline(always)]
     pub fn record(&mut self) -> Option<()> {
-        let kind = self.side.take_number()?;
-        let kind = match self.side.choose(kind == 1 || kind == 2) {
-            true => 1 + u64::from(self.side.choose(kind == 2)),
-            false => self.side.swap(Kind, kind),
-        };
-        self.side.give_number(kind);
+        let kind = self.peek() & 0xff;
+        let kind = (if kind <= 8 && kind != 4 { kind } else { OTHER_KIND }) as Flags;
+        let flags = self.side.swap_flags(KIND, (kind | kind << 5) & KIND);
+        let kind = u64::from(flags & 3 | flags >> 5);
+        if kind == OTHER_KIND {
+            return self.rest(0);
+        }
+        self.constant(kind);
         match kind {
-            0 => self.opening(),
-            kind @ (1 | 6) => {
-                let id = self.posting()?;
-                if kind == 1 { Some(()) } else { self.posting_detail(id) }
+            1 | 6 => {
+                let payment = self.posting()?;
+                if kind == 1 { Some(()) } else { self.posting_detail(payment) }
             }
-            2 => {
-                let id = self.id(true)?;
-                self.party(id, 0)?;
-                self.leg(id)?;
-                let outcome = self.usually(0, Outcome)?;
-                self.reason_and_time(outcome)
-            }
+            2 => self.decision(),
             3 => self.index(),
             5 => self.step(),
             7 => self.notice(),
             8 => self.decline(),
-            _ => self.rest(),
+            _ => self.opening(),
         }
     }
 
     #[inline(always)]
     fn opening(&mut self) -> Option<()> {
-        let account = self.account([NONE; 2])?;
-        let (member, balance) = (self.plain(Member)?, signed(self.plain(Balance)?));
-        self.model.accounts[account].last = Some((member, balance, self.at));
-        self.plain(Amount).map(drop)
+        let number = self.side.take_number();
+        let (place, number) = self.account(PARTY_SEEN[0], number)?;
+        self.side.give_number(number);
+        let (member, balance) = (self.plain(Member) as u32, signed(self.plain(Balance)));
+        self.model.accounts[usize::from(place)] =
+            Account { number, balance, member, last: self.place };
+        self.plain(Amount);
+        Some(())
     }
 
+    /// Returns the place of its payment.
     #[inline(always)]
     fn posting(&mut self) -> Option<usize> {
-        let id = self.id(true)?;
-        let seen = self.model.ids[id];
-        let account = self.account(seen.accounts)?;
-        let last = self.model.accounts[account].last;
-        let member = match last {
-            Some((member, ..)) => self.implied(member)?,
-            None => self.plain(Member)?,
+        self.constant(16);
+        let (id, account) = (self.take_id(), self.side.take_number());
+        let (member, change) = (self.side.take_number(), self.side.take_number());
+        let balance = self.side.take_number();
+        let (cutoff, time) = (self.take_clock(NEW_CUTOFF), self.take_clock(NEW_TIME));
+        let is_funding = self.side.take_word(1) as u8 == 0;
+        let is_funding = self.flag(UNUSUAL[0], is_funding);
+        let other = if is_funding { account } else { self.side.take_number() };
+        let previous = self.side.take_number();
+
+        let is_debit = self.flag(IS_FIRST, change & 1 == 1);
+        let own_first = |[debit, credit]: [u64; 2]| match is_debit {
+            true => [debit, credit],
+            false => [credit, debit],
         };
-        let change = self.change(seen.amount)?;
-        let balance = signed(match last {
-            Some((_, balance, _)) => self.implied(unsigned(balance.wrapping_add(change)))?,
-            None => self.plain(Balance)?,
-        });
-        let (cutoff, time) = (self.cutoff()?, self.time()?);
-        if self.usually(1, Rare)? == 1 {
-            let other = self.account(seen.accounts)? as Place;
-            let accounts = &mut self.model.ids[id].accounts;
-            accounts[usize::from(change >= 0)] = account as Place;
-            accounts[usize::from(change < 0)] = other;
+        let (parties, amount) = (own_first([account, other]), change.div_ceil(2));
+        let (payment, Terms { id, parties, amount }) = self.terms(Terms { id, parties, amount })?;
+        let change = (if is_debit { amount.wrapping_neg() } else { amount }) as i64;
+        let Model { start, payments, accounts, .. } = &mut *self.model;
+        let own =
+            accounts.get_mut(usize::from(payments[payment].parties[usize::from(!is_debit)]))?;
+        let previous = if own.last == NONE {
+            own.member = self.side.swap(Member, member) as u32;
+            own.balance = signed(self.side.swap(Balance, balance));
+            let at = start.wrapping_add(self.place.into());
+            at.wrapping_sub(self.side.swap(Previous, at.wrapping_sub(previous)))
+        } else {
+            own.balance = own.balance.wrapping_add(change);
+            start.wrapping_add(own.last.into())
+        };
+        own.last = self.place;
+
+        let (Account { member, balance, .. }, [account, other]) = (*own, own_first(parties));
+        self.give_id(id);
+        self.side.give_number(account);
+        self.side.give_number(member.into());
+        self.side.give_number(unsigned(change));
+        self.side.give_number(unsigned(balance));
+        self.give_clock(cutoff);
+        self.give_clock(time);
+        self.side.give_word((!is_funding).into(), 1);
+        if !is_funding {
+            self.side.give_number(other);
         }
-        match last {
-            Some((.., at)) => self.implied(at)?,
-            None => self.below(Previous, self.at)?,
-        };
-        self.usually(0, SkipLink)?;
-        self.model.ids[id].amount = change.unsigned_abs();
-        self.model.accounts[account].last = Some((member, balance, self.at));
-        let words = [seen.id as u64, (seen.id >> 64) as u64, balance as u64, cutoff, time];
-        self.list(member << 1);
-        self.mark(Some(words)).map(|()| id)
+        self.side.give_number(previous);
+        self.small(UNUSUAL[1], 0, SkipLink);
+        if !self.model.add_item(member << 1, self.place) {
+            self.stored_mark();
+        } else if S::PACKS {
+            self.side.take_word(MARK_LEN);
+        } else {
+            let mark =
+                self.model.next_mark([id[0], id[1], balance as u64, cutoff.value, time.value]);
+            self.side.give_word(mark.into(), MARK_LEN);
+        }
+        Some(payment)
+    }
+
+    /// The first two bytes are the cause, and for a payment or a post its leg.
+    #[inline(always)]
+    fn posting_detail(&mut self, payment: usize) -> Option<()> {
+        let cause = lowest(self.side.take_word(2), 2);
+        let cause = self.usually(UNUSUAL[2], 1, Action, cause);
+        self.side.give_word(cause, 2);
+        if cause as u8 > 1 { self.rest(0) } else { self.text(payment) }
     }
 
     #[inline(always)]
-    fn posting_detail(&mut self, id: usize) -> Option<()> {
-        if self.usually(1, Action)? > 1 {
-            return self.rest();
-        }
-        self.usually(0, Rare)?;
-        self.text(id)
+    fn decision(&mut self) -> Option<()> {
+        self.constant(16);
+        let id = self.take_id();
+        let (_, terms) = self.take_terms(id)?;
+        self.give_id(terms.id);
+        self.give_terms(terms);
+        self.outcome_and_time(0);
+        Some(())
     }
 
     #[inline(always)]
     fn step(&mut self) -> Option<()> {
-        let id = self.id(false)?;
-        self.party(id, 0)?;
-        for _ in 0..self.usually(1, Rare).filter(|&it| it <= LEGS_MAX)? {
-            self.leg(id)?;
+        let (id, debit) = (self.take_id(), self.side.take_number());
+        let legs = self.side.take_word(1) & 0xff;
+        let legs = self.usually(UNUSUAL[0], 1, Rare, legs).min(LEGS_MAX);
+        let (parties, amount) = ([debit, self.side.take_number()], self.side.take_number());
+        let (payment, Terms { id, parties, amount }) = self.terms(Terms { id, parties, amount })?;
+        self.give_id(id);
+        self.side.give_number(parties[0]);
+        self.side.give_word(legs, 1);
+        self.side.give_number(parties[1]);
+        self.side.give_number(amount);
+        for _ in 1..legs {
+            self.plain(NewAccount);
+            self.plain(Amount);
         }
-        self.text(id)?;
-        match self.plain(Action)? {
-            0 => _ = self.plain(Deadline)?,
-            1 => _ = (self.plain(Deadline)?, self.plain(Seconds)?),
+        self.text(payment)?;
+        let is_hold = self.flag(IS_FIRST, self.peek() as u8 == 1);
+        match self.small(UNUSUAL[1], if is_hold { 1 } else { 2 }, Action) {
+            0 => _ = self.plain(Deadline),
+            1 => _ = (self.plain(Deadline), self.plain(Seconds)),
             2 | 4 => {}
-            _ => return self.rest(),
+            _ => return self.rest(0),
         }
-        let outcome = self.plain(Outcome)?;
-        self.reason_and_time(outcome)
+        self.outcome_and_time(if is_hold { 2 } else { 0 });
+        Some(())
     }
 
     #[inline(always)]
     fn notice(&mut self) -> Option<()> {
-        let (member, account) = (self.plain(Member)?, self.account([NONE; 2])?);
-        self.list(member << 1);
-        let id = self.id(true)?;
-        if self.model.ids[id].accounts[0] == NONE {
-            self.model.ids[id].accounts = [account as Place; 2];
+        let (member, account) = (self.plain(Member) as u32, self.side.take_number());
+        self.side.take_word(1);
+        let id = self.take_id();
+        let (payment, terms) = self.take_terms(id)?;
+        let is_payers = self.flag(IS_FIRST, account == terms.parties[0]);
+        let party = select_unpredictable(is_payers, terms.parties[0], terms.parties[1]);
+        let account = self.usually(UNUSUAL[0], party, NewAccount, account);
+        self.side.give_number(account);
+        self.side.give_word(16, 1);
+        self.give_id(terms.id);
+        self.give_terms(terms);
+        self.total_and_text(payment, terms.amount)?;
+        if self.small(UNUSUAL[2], 0, Rare) == 0 {
+            let expires = self.side.take_number();
+            let (time, cutoff) = (self.take_clock(NEW_TIME), self.take_clock(NEW_CUTOFF));
+            let lifetime = self.side.swap(Expiry, expires.wrapping_sub(time.value));
+            self.side.give_number(time.value.wrapping_add(lifetime));
+            self.give_clock(time);
+            self.give_clock(cutoff);
+        } else {
+            self.rest(MARK_LEN)?;
         }
-        self.terms(id)?;
-        if self.usually(0, Rare)? != 0 {
-            self.model.lists[self.model.last_list].mark = NONE;
-            return self.rest();
-        }
-        match self.model.time {
-            Some(time) => self.near(Expiry, time)?,
-            None => self.plain(First)?,
-        };
-        self.time()?;
-        self.cutoff()?;
-        self.mark(None)
+        self.model.add_item(member << 1, self.place);
+        self.stored_mark();
+        Some(())
     }
 
     #[inline(always)]
     fn decline(&mut self) -> Option<()> {
-        let (member, id) = (self.plain(Member)?, self.id(true)?);
-        self.list(member << 1 | 1);
-        self.usually(0, Rare)?;
-        self.terms(id)?;
-        self.plain(Outcome)?;
-        self.time().map(drop)
+        let member = self.plain(Member) as u32;
+        self.constant(16);
+        let (id, number) = (self.take_id(), self.side.take_word(1) & 0xff);
+        let number = self.usually(UNUSUAL[0], 0, Rare, number);
+        let (payment, terms) = self.take_terms(id)?;
+        self.give_id(terms.id);
+        self.side.give_word(number, 1);
+        self.give_terms(terms);
+        self.total_and_text(payment, terms.amount)?;
+        self.plain(Outcome);
+        self.time();
+        self.model.add_item(member << 1 | 1, self.place);
+        Some(())
     }
 
-    /// The newest children are usually the list's roots in this block.
+    /// The newest children are usually the last list's roots in this block.
     #[inline(always)]
     fn index(&mut self) -> Option<()> {
-        let Model { lists, roots, last_list, .. } = &mut *self.model;
-        let (list, mut distances, mut known) = (&mut lists[*last_list], [0; FAN_OUT], 0);
-        while known < FAN_OUT && list.root != NONE {
-            let at;
-            (at, list.root) = roots[usize::from(list.root)];
-            known += 1;
-            distances[FAN_OUT - known] = self.at - at;
-        }
-        if S::PACKS {
-            let mut body = ledger::encoding::Decoder(self.side.untaken());
-            let actual: [_; FAN_OUT] = std::array::from_fn(|_| body.wide_number());
-            let pairs = actual.into_iter().zip(distances).rev().take(known);
-            known = pairs.take_while(|&(actual, guess)| actual == Some(guess)).count();
-        }
+        let (mut distances, mut taken) = ([0; FAN_OUT], [0; FAN_OUT]);
+        let roots = self.model.replace_roots(self.place, &mut distances);
+        taken.iter_mut().for_each(|it| *it = self.side.take_number());
+        let pairs = taken.iter().zip(&distances).rev().take(roots);
+        let known = pairs.take_while(|(taken, guess)| taken == guess).count();
         let unknown = FAN_OUT.checked_sub(self.side.swap(KnownChildren, known as u64) as usize)?;
-        let mut last = None;
-        for (place, distance) in distances.into_iter().enumerate() {
-            last = Some(match last {
-                _ if place >= unknown => self.implied(distance)?,
-                Some(last) => self.below(Child, last)?,
-                None => self.plain(Child)?,
+        for place in 0..unknown {
+            distances[place] = match place.checked_sub(1).map(|it| distances[it]) {
+                Some(last) => {
+                    last.wrapping_sub(self.side.swap(Child, last.wrapping_sub(taken[place])))
+                }
+                None => self.side.swap(Child, taken[place]),
+            };
+        }
+        distances.iter().for_each(|&it| self.side.give_number(it));
+        Some(())
+    }
+
+    #[inline(always)]
+    fn take_id(&mut self) -> [u64; 2] {
+        [self.side.take_word(8), self.side.take_word(8)]
+    }
+
+    #[inline(always)]
+    fn give_id(&mut self, [low, high]: [u64; 2]) {
+        self.side.give_word(low, 8);
+        self.side.give_word(high, 8);
+    }
+
+    #[inline(always)]
+    fn take_terms(&mut self, id: [u64; 2]) -> Option<(usize, Terms)> {
+        let parties = [self.side.take_number(), self.side.take_number()];
+        let amount = self.side.take_number();
+        self.terms(Terms { id, parties, amount })
+    }
+
+    /// All but the ID.
+    #[inline(always)]
+    fn give_terms(&mut self, Terms { parties, amount, .. }: Terms) {
+        self.side.give_number(parties[0]);
+        self.side.give_number(parties[1]);
+        self.side.give_number(amount);
+    }
+
+    /// Also returns their place among the block's payments. Each leg of a payment counts as one.
+    #[inline(always)]
+    fn terms(&mut self, Terms { id, parties, amount }: Terms) -> Option<(usize, Terms)> {
+        let Model { payments, accounts, .. } = &*self.model;
+        let terms_at = |place: usize| {
+            let Payment { id, amount, parties: [debit, credit], .. } = *payments.get(place)?;
+            let number = |place: Place| Some(accounts.get(usize::from(place))?.number);
+            Some(Terms { id, parties: [number(debit)?, number(credit)?], amount })
+        };
+        let (count, key) = (payments.len(), id[0] ^ id[1]);
+        let place = self.side.slot(Table::Payments, key).map_or(count, |it| usize::from(*it));
+        // An account that has lost its slot may have a later place, which alone has its balance.
+        let is_seen = payments.get(place.min(count.wrapping_sub(1))).is_some_and(|it| {
+            let mut is_latest = |party: usize| {
+                self.side.slot(Table::Accounts, parties[party]).copied() == Some(it.parties[party])
+            };
+            S::PACKS && it.id == id && is_latest(0) && is_latest(1)
+        }) && terms_at(place)
+            .is_some_and(|it| (it.parties, it.amount) == (parties, amount));
+        if flag(&mut self.side, PAYMENT_SEEN, is_seen) {
+            let back = self.side.swap(PaymentSeen, count.wrapping_sub(place) as u64);
+            let place = count.wrapping_sub(back as usize);
+            return Some((place, terms_at(place)?));
+        }
+        if let Some(slot) = self.side.slot(Table::Payments, key) {
+            *slot = count as Place;
+        }
+        let id = self.new_id(id);
+        let debit = self.account(PARTY_SEEN[0], parties[0])?;
+        let credit = self.account(PARTY_SEEN[1], parties[1])?;
+        let amount = self.side.swap(Amount, amount);
+        self.model.payments.push(Payment { id, amount, parties: [debit.0, credit.0], text: NONE });
+        Some((count, Terms { id, parties: [debit.1, credit.1], amount }))
+    }
+
+    /// A time-ordered ID's stamp, which is its highest six bytes, is counted from the last time.
+    #[inline(always)]
+    fn new_id(&mut self, [low, high]: [u64; 2]) -> [u64; 2] {
+        let (low, time) = (self.side.swap_word(low, 8), self.model.time.value);
+        let age = time.wrapping_sub(high >> 16);
+        let is_stamped = age.wrapping_add(1 << 24) < 1 << 25;
+        self.model.has_stamps ^= self.flag(OTHER_FORM_OF_ID, is_stamped != self.model.has_stamps);
+        if !self.model.has_stamps {
+            return [low, self.side.swap_word(high, 8)];
+        }
+        let stamp = time.wrapping_sub(self.side.swap(Stamp, age));
+        [low, lowest(self.side.swap_word(high, 2), 2) | stamp << 16]
+    }
+
+    /// Returns its place among the block's accounts, and its number. About half have been seen, so it does not
+    /// branch on that.
+    #[inline(always)]
+    fn account(&mut self, seen: Flags, number: u64) -> Option<(Place, u64)> {
+        let (accounts, count) = (&mut self.model.accounts, self.model.account_count);
+        let mut place = count;
+        if let Some(slot) = self.side.slot(Table::Accounts, number) {
+            let guess = count.min(*slot);
+            let is_right = accounts.get(usize::from(guess))?.number == number;
+            place = select_unpredictable(is_right, guess, count);
+            *slot = place;
+        }
+        let is_seen = flag(&mut self.side, seen, place < count);
+        let column = select_unpredictable(is_seen, AccountSeen, NewAccount);
+        let stored = self.side.swap(column, select_unpredictable(is_seen, place.into(), number));
+        let place = select_unpredictable(is_seen, stored as Place, count);
+        self.model.add_account(stored, !is_seen);
+        let number =
+            if S::PACKS { number } else { self.model.accounts.get(usize::from(place))?.number };
+        Some((place, number))
+    }
+
+    #[inline(always)]
+    fn total_and_text(&mut self, payment: usize, amount: u64) -> Option<()> {
+        let total = self.side.take_number();
+        let total = self.usually(UNUSUAL[1], amount, Amount, total);
+        self.side.give_number(total);
+        self.text(payment)
+    }
+
+    /// A payment's reference, after its length. It is the one that the payment had before, or else begins as the
+    /// last new one did.
+    #[inline(always)]
+    fn text(&mut self, payment: usize) -> Option<()> {
+        let (block, start) = self.side.block();
+        let len_at = |start: usize| usize::from(word_at(block, start) as u8);
+        let own = &mut self.model.payments.get_mut(payment)?.text;
+        let (len, seen) = (len_at(start), usize::from(std::mem::replace(own, start as Place)));
+        let is_seen = S::PACKS && seen < start && shared_len(block, [seen, start], 1 + len) > len;
+        let seen_len = len_at(seen);
+        if flag(&mut self.side, TEXT_SEEN, is_seen) {
+            self.repeat(seen, 1 + seen_len);
+            return Some(());
+        }
+
+        let (block, last) = (self.side.block().0, self.model.last_text.replace(start));
+        let (mut form, last_letters) = (0, last.unwrap_or(0).wrapping_add(1));
+        if S::PACKS {
+            let last_len = last.map_or(0, |it| usize::from(word_at(block, it) as u8));
+            let shared =
+                shared_len(block, [last_letters, start + 1], len.min(last_len).min(SHARED_LEN_MAX));
+            let are_digits = words(len - shared).all(|(place, len)| {
+                lowest(other_than_digits(word_at(block, start + 1 + shared + place)), len) == 0
             });
+            form = (len - shared) << 1 | usize::from(are_digits) | shared << 7;
         }
-        self.add_root();
+        let form = self.side.swap(TextForm, form as u64) as usize;
+        let (shared, len, are_digits) = (form >> 7 & SHARED_LEN_MAX, form >> 1 & 63, form & 1 == 1);
+        self.constant((shared + len) as u64);
+        self.repeat(last_letters, shared);
+        for (_, len) in words(len) {
+            let bits = shorten(self.side.take_word(len), are_digits);
+            let bits = self.side.swap_word(bits, shortened_len(len, are_digits));
+            self.side.give_word(restore(bits, are_digits), len);
+        }
         Some(())
     }
 
-    /// Makes the record an item of this list.
+    /// Bytes that the block has had at this place.
     #[inline(always)]
-    fn list(&mut self, key: u64) {
-        self.model.last_list = key as usize % LISTS;
-        let list = &mut self.model.lists[self.model.last_list];
-        if list.key != key as u32 {
-            *list = List { key: key as u32, root: NONE, mark: NONE };
+    fn repeat(&mut self, from: usize, len: usize) {
+        for (place, len) in words(len) {
+            self.side.take_word(len);
+            let word = word_at(self.side.block().0, from.wrapping_add(place));
+            self.side.give_word(word, len);
         }
-        self.add_root();
     }
 
+    /// What is left of the record, but for this many bytes.
     #[inline(always)]
-    fn add_root(&mut self) {
-        let Model { lists, roots, last_list, .. } = &mut *self.model;
-        let list = &mut lists[*last_list];
-        roots.push((self.at, list.root));
-        list.root = (roots.len() - 1) as Place;
-    }
-
-    /// The checksum of the last list. With `words`, it follows from the one before, if the block has that.
-    /// Packing takes that on trust, because its caller unpacks the block and compares every byte.
-    #[inline(always)]
-    fn mark(&mut self, words: Option<[u64; 5]>) -> Option<()> {
-        let (mut bytes, Model { lists, marks, last_list, .. }) = ([0; 4], &mut *self.model);
-        let previous = std::mem::replace(&mut lists[*last_list].mark, marks.len() as Place);
-        let is_stored = previous == NONE || words.is_none();
-        self.side.take_bytes(&mut bytes)?;
-        if is_stored {
-            self.side.swap_bytes(&mut bytes)?;
+    fn rest(&mut self, but: usize) -> Option<()> {
+        let (block, next) = self.side.block();
+        let end =
+            usize::from(self.place) + 1 + usize::from(word_at(block, self.place.into()) as u8);
+        let len = self.side.swap(Rare, end.saturating_sub(next).saturating_sub(but) as u64);
+        for (_, len) in words(u8::try_from(len).ok()?.into()) {
+            self.bytes(len);
         }
-        if !S::PACKS {
-            let at = self.at + self.side.given_len() as u64;
-            let value = is_stored.then_some(u32::from_le_bytes(bytes));
-            marks.push(Mark { at, value, previous, words: words.unwrap_or_default() });
-        }
-        self.side.give_bytes(&bytes);
         Some(())
     }
 
-    /// A payment's debit, first leg, total and reference.
+    /// The checksum of the last list.
     #[inline(always)]
-    fn terms(&mut self, id: usize) -> Option<()> {
-        self.party(id, 0)?;
-        self.leg(id)?;
-        self.usually(self.model.ids[id].amount, Amount)?;
-        self.text(id)
+    fn stored_mark(&mut self) {
+        let mark = self.bytes(MARK_LEN);
+        self.model.set_mark(mark as u32);
     }
 
     #[inline(always)]
-    fn leg(&mut self, id: usize) -> Option<()> {
-        self.party(id, 1)?;
-        self.model.ids[id].amount = match self.model.ids[id].amount {
-            0 => self.plain(Amount)?,
-            amount => self.usually(amount, Amount)?,
-        };
-        Some(())
+    fn bytes(&mut self, len: usize) -> u64 {
+        let taken = self.side.take_word(len);
+        let word = self.side.swap_word(taken, len);
+        self.side.give_word(word, len);
+        word
     }
 
-    /// A posting's change, whose amount the block may have had before.
+    /// A decline has a reason.
     #[inline(always)]
-    fn change(&mut self, known: u64) -> Option<i64> {
-        let change = signed(self.side.take_number()?);
-        let amount = match known != 0 && self.side.choose(change.unsigned_abs() == known) {
-            true => known as i64,
-            false => self.side.swap(Amount, change.unsigned_abs()) as i64,
-        };
-        let change = if self.side.choose(change < 0) { amount.wrapping_neg() } else { amount };
-        self.side.give_number(unsigned(change));
-        Some(change)
-    }
-
-    #[inline(always)]
-    fn party(&mut self, id: usize, side: usize) -> Option<()> {
-        self.model.ids[id].accounts[side] = self.account(self.model.ids[id].accounts)? as Place;
-        Some(())
-    }
-
-    #[inline(always)]
-    fn reason_and_time(&mut self, outcome: u64) -> Option<()> {
-        if outcome == 1 {
-            self.plain(Outcome)?;
+    fn outcome_and_time(&mut self, usual: u8) {
+        if self.small(UNUSUAL[2], usual, Outcome) == 1 {
+            self.plain(Outcome);
         }
-        self.time().map(drop)
+        self.time();
     }
 
     #[inline(always)]
-    fn time(&mut self) -> Option<u64> {
-        self.model.time = Some(self.after(Time, self.model.time)?);
-        self.model.time
+    fn time(&mut self) {
+        let time = self.take_clock(NEW_TIME);
+        self.give_clock(time);
     }
 
+    /// The time or the cut-off, by the flag that says that it has changed.
     #[inline(always)]
-    fn cutoff(&mut self) -> Option<u64> {
-        self.model.cutoff = Some(self.after(Cutoff, self.model.cutoff)?);
-        self.model.cutoff
-    }
-
-    /// Returns its place among the block's IDs.
-    #[inline(always)]
-    fn id(&mut self, has_len: bool) -> Option<usize> {
-        if has_len {
-            self.implied(16)?;
-        }
-        let (mut bytes, count) = ([0; 16], self.model.ids.len());
-        self.side.take_bytes(&mut bytes)?;
-        let (id, ids) = (u128::from_le_bytes(bytes), &self.model.ids);
-        let slot = self.side.slot(Table::Ids, id as u64 ^ (id >> 64) as u64);
-        let mut place = place_in(slot, count, |it| ids[it].id == id);
-        if self.side.choose(place == count) {
-            let (id, text) = (self.new_id(id)?, Text::default());
-            self.model.ids.push(SeenId { id, amount: 0, accounts: [NONE; 2], text });
-            self.side.give_bytes(&id.to_le_bytes());
-            return Some(count);
-        }
-        place = count.wrapping_sub(self.side.swap(IdSeen, (count - place) as u64) as usize);
-        self.side.give_bytes(&self.model.ids.get(place)?.id.to_le_bytes());
-        Some(place)
-    }
-
-    /// A time-ordered ID's stamp is counted from the last time.
-    #[inline(always)]
-    fn new_id(&mut self, id: u128) -> Option<u128> {
-        let (time, stamp) = (self.model.time.unwrap_or(0), (id >> (8 * UNSTAMPED_LEN)) as u64);
-        let mut bytes = id.to_le_bytes();
-        if !self.side.choose(stamp.abs_diff(time) < 1 << 24) {
-            return self.side.swap_bytes(&mut bytes).map(|()| u128::from_le_bytes(bytes));
-        }
-        self.side.swap_bytes(&mut bytes[..UNSTAMPED_LEN])?;
-        let age = self.side.swap(Stamp, unsigned(time.wrapping_sub(stamp) as i64));
-        let stamp = u128::from(time.wrapping_sub(signed(age) as u64));
-        Some(u128::from_le_bytes(bytes) | stamp << (8 * UNSTAMPED_LEN))
-    }
-
-    /// Returns its place among the block's accounts.
-    #[inline(always)]
-    fn account(&mut self, likely: [Place; 2]) -> Option<usize> {
-        let (number, accounts) = (self.side.take_number()?, &mut self.model.accounts);
-        let (count, slot) = (accounts.len(), self.side.slot(Table::Accounts, number));
-        let mut place = place_in(slot, count, |it| accounts[it].number == number);
-        if self.side.choose(place == count) {
-            let number = self.side.swap(Account, number);
-            accounts.push(SeenAccount { number, last: None });
-            self.side.give_number(number);
-            return Some(count);
-        }
-        place = match likely[0] != NONE && self.side.choose(likely.contains(&(place as Place))) {
-            true => likely[usize::from(self.side.choose(place as Place == likely[1]))].into(),
-            false => self.side.swap(AccountSeen, place as u64) as usize,
-        };
-        self.side.give_number(accounts.get(place)?.number);
-        Some(place)
-    }
-
-    /// A payment's reference. It is the one that the ID had before, or else begins as the last new one did.
-    /// The first is stored as it is, so that a prefix which all share adds no letters to the alphabet.
-    #[inline(always)]
-    fn text(&mut self, id: usize) -> Option<()> {
-        let len = u8::try_from(self.usually(self.model.last_text.len.into(), TextLen)?).ok()?;
-        if len == 0 {
-            return Some(());
-        }
-        let (text, Model { ids, texts, last_text, .. }) =
-            (&mut [0; 256][..len.into()], &mut *self.model);
-        self.side.take_bytes(text)?;
-        let [own, last] = [ids[id].text, *last_text]
-            .map(|Text { start, len }| &texts[start.into()..][..len.into()]);
-        if self.side.choose(S::PACKS && text == own) {
-            self.side.give_bytes(own);
-            return Some(());
-        }
-        let shared = text.iter().zip(last).take_while(|(one, other)| one == other).count();
-        let shared = self.side.swap(TextShared, shared as u64);
-        let (start, rest) = text.split_at_mut_checked(shared as usize)?;
-        start.copy_from_slice(last.get(..start.len())?);
-        if last.is_empty() {
-            self.side.swap_bytes(rest)?;
+    fn take_clock(&mut self, changed: Flags) -> Clock {
+        let next = self.peek();
+        let Model { time, cutoff, .. } = &mut *self.model;
+        let clock = if changed == NEW_TIME { time } else { cutoff };
+        if flag(&mut self.side, changed, lowest(next, clock.len) != clock.word) {
+            let column = if clock.value == 0 { First } else { Tick };
+            let step = self.side.take_number().wrapping_sub(clock.value);
+            clock.advance(self.side.swap(column, step));
         } else {
-            self.side.swap_letters(rest);
+            self.side.take_word(clock.len);
         }
-        *last_text = Text { start: texts.len().try_into().ok()?, len };
-        ids[id].text = *last_text;
-        texts.extend_from_slice(text);
-        self.side.give_bytes(text);
-        Some(())
+        *clock
     }
 
     #[inline(always)]
-    fn rest(&mut self) -> Option<()> {
-        let len = self.side.swap(Rare, self.side.untaken().len() as u64);
-        let bytes = &mut [0; 256][..u8::try_from(len).ok()?.into()];
-        self.side.take_bytes(bytes)?;
-        self.side.swap_bytes(bytes)?;
-        self.side.give_bytes(bytes);
-        Some(())
+    fn give_clock(&mut self, clock: Clock) {
+        self.side.give_word(clock.word, clock.len);
     }
 
     #[inline(always)]
-    fn plain(&mut self, column: Column) -> Option<u64> {
-        self.field(column, |it| it, |it| it)
-    }
-
-    #[inline(always)]
-    fn near(&mut self, column: Column, guess: u64) -> Option<u64> {
-        let step = |number: u64| unsigned(number.wrapping_sub(guess) as i64);
-        self.field(column, step, |step| guess.wrapping_add(signed(step) as u64))
-    }
-
-    #[inline(always)]
-    fn below(&mut self, column: Column, bound: u64) -> Option<u64> {
-        self.field(column, |it| bound.wrapping_sub(it), |it| bound.wrapping_sub(it))
-    }
-
-    /// A number that changes little from one record to the next.
-    #[inline(always)]
-    fn after(&mut self, column: Column, last: Option<u64>) -> Option<u64> {
-        let taken = self.side.take_number()?;
-        let number = match last {
-            Some(last) if self.side.choose(taken == last) => last,
-            Some(last) => {
-                let step = self.side.swap(column, unsigned(taken.wrapping_sub(last) as i64));
-                last.wrapping_add(signed(step) as u64)
-            }
-            None => self.side.swap(First, taken),
-        };
+    fn plain(&mut self, column: Column) -> u64 {
+        let taken = self.side.take_number();
+        let number = self.side.swap(column, taken);
         self.side.give_number(number);
-        Some(number)
+        number
     }
 
+    /// A byte that the block implies.
     #[inline(always)]
-    fn usually(&mut self, usual: u64, otherwise: Column) -> Option<u64> {
-        let taken = self.side.take_number()?;
-        if self.side.choose(taken == usual) {
-            self.side.give_number(usual);
-            return Some(usual);
+    fn constant(&mut self, byte: u64) {
+        self.side.take_word(1);
+        self.side.give_word(byte, 1);
+    }
+
+    /// A number that usually has this value, which takes one byte.
+    #[inline(always)]
+    fn small(&mut self, unusual: Flags, usual: u8, otherwise: Column) -> u64 {
+        if self.flag(unusual, self.peek() as u8 != usual) {
+            return self.plain(otherwise);
         }
-        let number = self.side.swap(otherwise, taken);
-        self.side.give_number(number);
-        Some(number)
+        self.constant(usual.into());
+        usual.into()
     }
 
     #[inline(always)]
-    fn field(
-        &mut self,
-        column: Column,
-        to_stored: impl Fn(u64) -> u64,
-        from_stored: impl Fn(u64) -> u64,
-    ) -> Option<u64> {
-        let taken = self.side.take_number()?;
-        let number = from_stored(self.side.swap(column, to_stored(taken)));
-        self.side.give_number(number);
-        Some(number)
+    fn usually(&mut self, unusual: Flags, usual: u64, otherwise: Column, taken: u64) -> u64 {
+        if self.flag(unusual, taken != usual) { self.side.swap(otherwise, taken) } else { usual }
     }
 
     #[inline(always)]
-    fn implied(&mut self, number: u64) -> Option<u64> {
-        let taken = self.side.take_number()?;
-        self.side.give_number(number);
-        (!S::PACKS || taken == number).then_some(number)
+    fn flag(&mut self, which: Flags, is_set: bool) -> bool {
+        flag(&mut self.side, which, is_set)
+    }
+
+    /// The next word to be taken.
+    #[inline(always)]
+    fn peek(&self) -> u64 {
+        let (block, next) = self.side.block();
+        if S::PACKS { word_at(block, next) } else { 0 }
     }
 }
 
-/// The place that the slot holds, if that `is_right`. Otherwise it is `count`, which the slot then holds. Two
-/// keys that share a slot merely cost some bytes.
 #[inline(always)]
-fn place_in(slot: Option<&mut Place>, count: usize, is_right: impl Fn(usize) -> bool) -> usize {
-    slot.map_or(count, |slot| {
-        if usize::from(*slot) >= count || !is_right(usize::from(*slot)) {
-            *slot = count as Place;
-        }
-        usize::from(*slot)
-    })
+fn flag(side: &mut impl Side, which: Flags, is_set: bool) -> bool {
+    side.swap_flags(which, which.wrapping_mul(is_set.into())) != 0
+}
+
+/// The place and the length of each word of so many bytes.
+#[inline(always)]
+fn words(len: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..len.div_ceil(8)).map(move |it| it << 3).map(move |it| (it, len.wrapping_sub(it).min(8)))
+}
+
+/// How many of the bytes at these two places are the same, up to `len_max`.
+#[inline(always)]
+fn shared_len(block: &Room, [one, other]: [usize; 2], len_max: usize) -> usize {
+    let first_difference = words(len_max).find_map(|(place, _)| {
+        let changed = word_at(block, one + place) ^ word_at(block, other + place);
+        (changed != 0).then(|| place + changed.trailing_zeros() as usize / 8)
+    });
+    first_difference.map_or(len_max, |it| it.min(len_max))
 }
 
 #[inline(always)]

@@ -7,8 +7,8 @@
 //! ```text
 //! CRC-32 (4 bytes), format (1 byte), and then for
 //!   AS_IS:   the bytes
-//!   COLUMNS: the block's length; the head, the tail, the loose bytes, the choices, the alphabet and the
-//!            letters, each with its length; which columns there are, and their codes; the columns' bits
+//!   COLUMNS: the block's length; the head, the tail, the loose bytes and the records' flags, each with its
+//!            length; which columns there are, and their codes; the columns' bits
 //! ```
 //!
 //! The CRC also covers the block's offset, so an intact block in the wrong place is detected.
@@ -18,10 +18,13 @@
 
 mod columns;
 mod fields;
+mod letters;
+mod model;
 mod pack;
 #[cfg(test)]
 pub mod tests;
 mod unpack;
+mod words;
 
 use ledger::{CHECKSUM_LEN, UnknownFormat};
 
@@ -36,8 +39,6 @@ const CRC_LEN: usize = 4;
 const HEADER_LEN: usize = CRC_LEN + 1;
 const AS_IS: u8 = 0;
 const COLUMNS: u8 = 1;
-/// So many letters take at most 56 bits.
-const LETTERS_AT_ONCE: usize = 7;
 
 /// The length of the record that begins with this byte.
 pub fn framed_len(first: u8) -> usize {
@@ -51,16 +52,11 @@ fn is_intact(start: u64, packed: &[u8]) -> bool {
 
 /// Fails if the block is intact, and yet cannot be unpacked.
 pub fn check_format(start: u64, packed: &[u8]) -> Result<(), UnknownFormat> {
-    let unpacks = || Unpacker::new(start, packed.to_vec())?.read_all().map(drop);
+    let unpacks = || Unpacker::new(start, packed)?.read_all().map(drop);
     if is_intact(start, packed) && unpacks().is_none() {
         return Err(UnknownFormat(format!("an archive's block at byte {start}")));
     }
     Ok(())
-}
-
-/// The bits of a letter, in an alphabet of this length.
-fn letter_width(alphabet_len: usize) -> u32 {
-    alphabet_len.min(256).next_power_of_two().ilog2()
 }
 
 fn checksum(start: u64, packed: &[u8]) -> [u8; CRC_LEN] {

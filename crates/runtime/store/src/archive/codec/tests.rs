@@ -27,17 +27,23 @@ pub struct Writer {
 impl Writer {
     /// Some blocks, of which the first begins within a record.
     pub fn archive(seed: u64, blocks: u64) -> Vec<u8> {
+        let len = blocks * BLOCK_LEN;
+        Self::batch(seed, ArchiveOffset(START - 3), 3 + len).bytes[3..][..len as usize].to_vec()
+    }
+
+    /// At least this many bytes of whole records.
+    pub fn batch(seed: u64, start: ArchiveOffset, len: u64) -> ArchiveBatch {
         let mut writer = Self {
             dice: Dice::seed_from_u64(seed),
-            batch: ArchiveBatch::at(ArchiveOffset(START - 3)),
+            batch: ArchiveBatch::at(start),
             time: Timestamp(1_800_000_000_000),
             accounts: vec![(0, ArchiveOffset(77)); ACCOUNTS],
             feeds: Default::default(),
         };
-        while writer.batch.end().0 < START + blocks * BLOCK_LEN {
+        while writer.batch.end().0 < start.0 + len {
             writer.payment();
         }
-        writer.batch.bytes[3..][..(blocks * BLOCK_LEN) as usize].to_vec()
+        writer.batch
     }
 
     fn payment(&mut self) {
@@ -50,7 +56,12 @@ impl Writer {
         let to = (from + dice.random_range(1..ACCOUNTS)) % ACCOUNTS;
         let units = (1 + (dice.random::<u32>() >> dice.random_range(0..32))) as u64;
         let leg = Leg { credit: account(to), amount: units.try_into().unwrap() };
-        let text = format!("INVOICE-{:x}", dice.random::<u64>() >> dice.random_range(0..64));
+        let digits = dice.random::<u64>() >> dice.random_range(0..64);
+        let text = match dice.random_range(0..4) {
+            0 => format!("{:x}", random >> dice.random_range(0..128)),
+            1 => format!("{digits:X} /~"),
+            _ => format!("INVOICE-{digits:x}"),
+        };
         let reference = Reference::of(if dice.random_bool(0.9) { text.as_bytes() } else { b"" });
         let legs = LinkedLegs::from(leg);
         let payment = Payment { id, debit: account(from), legs, reference: reference.unwrap() };
@@ -144,7 +155,7 @@ fn blocks_of(archive: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
 }
 
 fn unpacked(start: u64, packed: &[u8]) -> Option<Vec<u8>> {
-    Some(Unpacker::new(start, packed.to_vec())?.read_all()?.to_vec())
+    Some(Unpacker::new(start, packed)?.read_all()?.to_vec())
 }
 
 fn sealed(mut packed: Vec<u8>) -> Vec<u8> {
@@ -161,7 +172,7 @@ fn any_part_of_a_block_is_given_back_in_any_order_from_less_than_half_the_bytes(
         let packed = packer.pack(start, bytes);
         assert!(packed.len() < bytes.len() / 2, "{} bytes", packed.len());
         assert!(packed == Packer::default().pack(start, bytes), "an earlier block has had a say");
-        let mut unpacker = Unpacker::new(start, packed).unwrap();
+        let mut unpacker = Unpacker::new(start, &packed).unwrap();
         for _ in 0..20 {
             let from = dice.random_range(0..bytes.len());
             let to = bytes.len().min(from + (1 << dice.random_range(0..12)));
@@ -170,6 +181,15 @@ fn any_part_of_a_block_is_given_back_in_any_order_from_less_than_half_the_bytes(
         }
         assert_eq!(unpacker.read_all(), Some(bytes));
     }
+}
+
+/// Two accounts that share a slot of the packer's table meet in a few blocks of each hundred.
+#[test]
+fn no_block_of_sound_records_is_left_as_it_is() {
+    let (mut packer, archive) = (Packer::default(), Writer::archive(4, 1_500));
+    assert!(
+        blocks_of(&archive).all(|(start, bytes)| packer.pack(start, bytes)[CRC_LEN] == COLUMNS)
+    );
 }
 
 #[test]
@@ -229,7 +249,7 @@ fn fuzz_the_packer() {
 fn fuzz_the_unpacker() {
     let pack = |seed| Packer::default().pack(START, &Writer::archive(seed, 1)[..2_000]);
     let kinds = mutate::run(50_000, (0..8).map(pack).collect(), spoil_bytes, |packed| {
-        let Some(mut unpacker) = Unpacker::new(START, sealed(packed.clone())) else {
+        let Some(mut unpacker) = Unpacker::new(START, &sealed(packed.clone())) else {
             return "refused".into();
         };
         let (range, _) = (unpacker.range(), unpacker.straddling_record(START));
