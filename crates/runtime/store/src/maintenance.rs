@@ -75,7 +75,7 @@ pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
                 (*next, *pass_end, checkpoint) =
                     (RecordStart::default(), end, files.checkpoints.newest());
             } else {
-                *next = archive.scrub(from);
+                *next = archive.skim(from);
             }
             let at = from.offset();
             if *next > from && bookmarks.insert(partition, at).unwrap_or_default() != at {

@@ -11,10 +11,13 @@ use std::ops::Range;
 
 use ledger::{ArchiveBatch, ArchiveOffset, CHECKSUM_LEN, Record};
 
-use super::Archive;
+use super::codec::{BLOCK_LEN, Unpacker};
 use super::packed_file::block_of;
+use super::segments::LastRead;
+use super::{Archive, sound_records};
 use crate::control::{Control, Pacer};
 use crate::error::is_bad_copy;
+use crate::files::STEP_LEN;
 
 /// The most corrupt places that are remembered. Others are found again once some have been repaired.
 const NOTED_MAX: usize = 64;
@@ -76,6 +79,47 @@ impl Archive {
             Some(gap) => RecordStart(gap.end),
             None => RecordStart(self.read(from, self.confirmed()).end()),
         }
+    }
+
+    /// Like [`Self::scrub`], but it does not unpack a block that is intact, which is nearly all of that work.
+    pub fn skim(&self, from: RecordStart) -> RecordStart {
+        let step_end = block_of(from.0.0.saturating_add(STEP_LEN as u64)).end;
+        let end = self.confirmed().min(ArchiveOffset(step_end));
+        if self.has_noted_damage() || self.is_in_gap(from.0) {
+            return self.scrub(from);
+        }
+        // A step that is read ends with a block's last whole record, from where the next can be skimmed.
+        RecordStart(
+            self.end_of_intact_blocks(from.0, end).unwrap_or_else(|| {
+                self.read(from, end.min(ArchiveOffset(step_end - BLOCK_LEN))).end()
+            }),
+        )
+    }
+
+    /// Goes from the end of one block's whole records to that of a later one's, and checks each record that lies
+    /// across two. Returns `None` unless it gets anywhere.
+    fn end_of_intact_blocks(
+        &self,
+        from: ArchiveOffset,
+        end: ArchiveOffset,
+    ) -> Option<ArchiveOffset> {
+        let (mut last, mut reached) = (LastRead::default(), None);
+        let starts = (block_of(from.0.checked_sub(1)?).start..).step_by(BLOCK_LEN as usize);
+        let mut blocks = starts.take_while(|&it| block_of(it).end <= end.0).map_while(|start| {
+            let block = Unpacker::new(start, &self.segments.read_packed(&mut last, start)?)?;
+            let (head, records, tail) =
+                block.parts().filter(|_| block.range() == block_of(start))?;
+            Some((head.to_vec(), ArchiveOffset(records.end), tail.to_vec()))
+        });
+        let (_, mut at, mut across) = blocks.next().filter(|it| it.1 == from)?;
+        for (head, next, tail) in blocks {
+            across.extend(head);
+            if sound_records(at, across.clone()).bytes != across {
+                break;
+            }
+            (at, across, reached) = (next, tail, Some(next));
+        }
+        reached
     }
 
     /// Reads up to one step of whole, valid records. The batch is empty at `end`, below the watermark, in the
@@ -187,5 +231,40 @@ impl Archive {
             self.check(ArchiveOffset(earlier.start)..range.start, control);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::PartitionId;
+
+    use super::*;
+    use crate::archive::Runs;
+    use crate::archive::codec::tests::Writer;
+    use crate::data_dir::DataDir;
+    use crate::files::Reaper;
+
+    /// A record that was damaged before it was packed lies in an intact block, or across two.
+    #[test]
+    fn skimming_stops_where_reading_every_record_does() {
+        let (batch, edge) = (Writer::batch(1, ArchiveOffset(0), 80 * BLOCK_LEN), 50 * BLOCK_LEN);
+        for flipped in [None, Some(edge - 1), Some(edge), Some(edge + 5_000)] {
+            let dir = tempfile::tempdir().unwrap();
+            let (data_dir, partition) = (DataDir::unlocked(dir.path()), PartitionId(0));
+            let runs = Runs::open(data_dir.index(partition), Reaper::start().unwrap()).unwrap();
+            let archive = Archive::open(&data_dir, partition, ArchiveOffset(0), runs).unwrap();
+            let mut batch = batch.clone();
+            flipped.into_iter().for_each(|at| batch.bytes[at as usize] ^= 1);
+            archive.append(&batch).unwrap();
+            let [skimmed, read] = [Archive::skim, Archive::scrub].map(|step| {
+                let next = |&at: &_| Some(step(&archive, at)).filter(|&it| it != at);
+                let steps =
+                    Vec::from_iter(std::iter::successors(Some(RecordStart::default()), next));
+                (steps, std::mem::take(&mut *archive.damage.lock()))
+            });
+            assert_eq!((skimmed.0.last(), &skimmed.1), (read.0.last(), &read.1));
+            assert_eq!(skimmed.1.len(), usize::from(flipped.is_some()));
+            assert!(archive.end_of_intact_blocks(skimmed.0[1].0, batch.end()).is_some());
+        }
     }
 }
