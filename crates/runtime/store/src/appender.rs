@@ -16,14 +16,21 @@ use node::disk::Done;
 use parking_lot::Mutex;
 
 use crate::archive::Syncing;
+use crate::files::STEP_LEN;
 use crate::partitions::Storage;
 
 /// A batch that has waited this long is fsynced in larger steps. An fsync for each step would cap the ledger's
 /// rate on a slow disk.
-const LATE_AFTER: Duration = Duration::from_millis(30);
+const LATE_AFTER: Duration = Duration::from_millis(45);
 const REPORT_LEN: u64 = 1 << 20;
 /// A round has a thread for each so many bytes, which take about 5 ms to pack.
-const LEN_PER_THREAD: usize = 1 << 20;
+const LEN_PER_THREAD: usize = 2 << 20;
+/// The appender sleeps this long after a round, so that batches gather without waking it. A block that was packed
+/// and written alone would find none of that code in the processor's caches, and take as many system calls as several.
+const GAP: Duration = Duration::from_millis(25);
+/// After a round of this many bytes it sleeps less, because a replay executes only so far ahead of it.
+const LARGE_ROUND_LEN: usize = 1 << 20;
+const GAP_AFTER_LARGE_ROUND: Duration = Duration::from_millis(10);
 /// Each may have an fsync under way, and the log's waits behind them all.
 const THREADS_MAX: usize = 3;
 
@@ -32,14 +39,34 @@ const THREADS_MAX: usize = 3;
 pub struct Appends(BTreeMap<PartitionId, Vec<(Arc<ArchiveBatch>, Instant)>>);
 
 impl Appends {
+    /// Short batches that follow each other become one.
     pub fn push(&mut self, partition: PartitionId, batch: Arc<ArchiveBatch>, queued: Instant) {
-        self.0.entry(partition).or_default().push((batch, queued));
+        let batches = self.0.entry(partition).or_default();
+        match batches.last_mut() {
+            Some((last, _))
+                if last.end() == batch.start
+                    && last.bytes.len() + batch.bytes.len() <= STEP_LEN =>
+            {
+                let joined = Arc::make_mut(last);
+                joined.bytes.extend_from_slice(&batch.bytes);
+                joined.decisions.extend_from_slice(&batch.decisions);
+            }
+            _ => batches.push((batch, queued)),
+        }
+    }
+
+    /// How long to sleep once these have been appended.
+    pub fn gap(&self) -> Duration {
+        if self.len() < LARGE_ROUND_LEN { GAP } else { GAP_AFTER_LARGE_ROUND }
+    }
+
+    fn len(&self) -> usize {
+        self.0.values().flatten().map(|(batch, _)| batch.bytes.len()).sum()
     }
 
     /// Returns once all have been appended.
     pub fn finish(&mut self, storage: &Storage) -> io::Result<()> {
-        let len: usize = self.0.values().flatten().map(|(batch, _)| batch.bytes.len()).sum();
-        let threads = len.div_ceil(LEN_PER_THREAD).min(THREADS_MAX).min(self.0.len());
+        let threads = self.len().div_ceil(LEN_PER_THREAD).min(THREADS_MAX).min(self.0.len());
         let waiting = Mutex::new(std::mem::take(&mut self.0).into_iter());
         let work = || {
             std::iter::from_fn(|| waiting.lock().next()).try_for_each(|(partition, batches)| {
