@@ -241,6 +241,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1081 An unsynchronized clock confirms no time](decisions/1081-unsynchronized-clocks-confirm-no-time.md)
 - [1082 A leader probes the other site only for a step that is nearly due](decisions/1082-probe-only-for-a-step-that-is-nearly-due.md)
 - [720 One operator revokes only a node that the ledger can spare](decisions/720-one-operator-revokes-only-a-spare-node.md)
+- [1590 The authority's root is replaced through `ca.pem`, in three steps](decisions/1590-replacing-the-root.md)
 - [721 The policy carries recent acts](decisions/721-the-policy-carries-recent-acts.md)
 - [740 After a loss, an unknown ID needs the user's word](decisions/740-after-a-loss-an-unknown-id-needs-the-users-word.md)
 - [1121 A row with two readings is refused](decisions/1121-a-row-with-two-readings-is-refused.md)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use config::{Certificate, Cluster, Serial, Sighting, Sightings, Site};
+use config::{Certificate, Cluster, RootName, Serial, Sighting, Sightings, Site};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hyper::Method;
@@ -79,6 +79,11 @@ impl CertificateSurvey {
     /// Each node's own certificate, with its name.
     pub fn nodes(&self) -> impl Iterator<Item = (&str, &Certificate)> {
         self.0.iter().filter_map(|(name, _, seen)| Some((name.as_str(), seen.own.as_ref()?)))
+    }
+
+    /// The roots that this node trusts, if it has answered.
+    pub fn roots_of(&self, node: &str) -> Option<&[RootName]> {
+        self.0.iter().find(|(name, ..)| name == node).map(|(.., seen)| &seen.roots[..])
     }
 
     /// Every certificate that a data node has seen, its own included.

@@ -34,7 +34,7 @@ pub struct Manifest {
     pub signer: Option<Serial>,
     /// The fingerprint of the placement key, which identifies a ledger even across restores.
     pub(crate) ledger: u32,
-    /// The authority's certificate, as PEM. The unsigned format has only its checksum.
+    /// The authority's roots, as PEM. The unsigned format has only its checksum.
     pub(crate) authority: String,
     /// Whether the cluster was a rehearsal, whose transfers were only for practice.
     pub(crate) is_of_rehearsal: bool,
@@ -143,7 +143,8 @@ impl Manifest {
     }
 
     pub(crate) fn has_authority(&self, pem: &str) -> bool {
-        self.authority == pem || self.signer.is_none() && self.authority == unsigned::checksum(pem)
+        config::is_same_authority(&self.authority, pem)
+            || self.signer.is_none() && self.authority == unsigned::checksum(pem)
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {

@@ -19,7 +19,7 @@ fn bank() -> Caller {
 
 /// Copies the bank's certificate and key, as a thief would. Returns a cluster file that uses the
 /// copies.
-fn steal(dir: &TestDir) -> Cluster {
+pub fn steal(dir: &TestDir) -> Cluster {
     let mut cluster = dir.cluster();
     let files = cluster.members.values_mut().next().unwrap();
     for path in [&mut files.cert, &mut files.key] {

@@ -4,6 +4,7 @@
 //! small machine.
 
 mod admin;
+mod authority;
 mod backups;
 mod berths;
 mod certificates;

@@ -190,12 +190,17 @@ pub(crate) fn revoked() -> Problem {
 }
 
 impl ConnectionSlot {
-    /// Returns once the certificate is revoked or has expired. The connection must then be closed.
-    pub async fn invalid(&self) {
-        let Certificate { identity, serial, .. } = &self.certificate;
+    /// Returns once the certificate is revoked, has expired or has lost its root. The connection must then be closed.
+    pub async fn invalid(&self, trust: Option<Arc<config::Trust>>) {
+        let Certificate { identity, serial, root, .. } = &self.certificate;
+        let retirement = async {
+            trust?.retirement_of(*root).await;
+            Some(())
+        };
         let why = tokio::select! {
             () = self.callers.policy.revocation_of(*serial) => "was revoked",
             () = self.certificate.expiry(SystemTime::now) => "has expired",
+            Some(()) = retirement => "is of a retired root",
         };
         info!(%identity, %serial, "closed a connection whose certificate {why}");
     }

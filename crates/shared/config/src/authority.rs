@@ -15,7 +15,8 @@ use time::{Duration, OffsetDateTime};
 use uuid::Uuid;
 
 use crate::error::OfFile;
-use crate::{Cluster, Error, Generations, Identity, Serial};
+use crate::roots::Root;
+use crate::{Cluster, Error, Generations, Identity, RootName, Roots, Serial};
 
 const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
 /// The default lifetime of a member's or an operator's certificate, which the nodes can revoke.
@@ -51,23 +52,27 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
 
 impl Authority {
     pub fn generate(cluster: Uuid) -> Result<(Self, Issued), Error> {
-        let mut params =
-            base_params(format!("Meridian cluster {cluster}"), Vec::new(), AUTHORITY_LIFETIME)?;
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = new_key()?;
-        let issued = Issued { cert: params.self_signed(&key)?.pem(), key: key.serialize_pem() };
+        let (issuer, issued) = new_root(format!("Meridian cluster {cluster}"), [])?;
         let generations = Generations::new(cluster, []);
-        Ok((Self { issuer: Issuer::new(params, key), generations, roles: Roles::all() }, issued))
+        Ok((Self { issuer, generations, roles: Roles::all() }, issued))
+    }
+
+    /// Makes a further root of the same authority.
+    pub fn generate_successor(roots: &Roots, name: RootName) -> Result<Issued, Error> {
+        let lineage = [
+            (DnType::OrganizationName, roots.fingerprint().to_owned()),
+            (DnType::OrganizationalUnitName, name.to_string()),
+        ];
+        Ok(new_root(roots.authority().to_owned(), lineage)?.1)
     }
 
     pub fn load(cluster @ Cluster { ca, ca_key, .. }: &Cluster) -> Result<Self, Error> {
-        const ACTION: &str = "issue certificates without";
-        let key = KeyPair::from_pem(&fs::read_to_string(ca_key).of_file(ACTION, ca_key)?);
-        let cert = fs::read_to_string(ca).of_file(ACTION, ca)?;
-        let issuer = Issuer::from_ca_cert_pem(&cert, key.of_file(ACTION, ca_key)?);
+        let roots = cluster.roots()?;
+        let (key, root) = root_of_key(&roots, ca_key)?;
+        let why = "its root is not in ca.pem; bring `authority` and ca.pem up to date";
+        let root = root.ok_or(why).of_file("issue certificates with", ca_key)?;
         Ok(Self {
-            issuer: issuer.of_file(ACTION, ca)?,
+            issuer: Issuer::from_ca_cert_der(&root.certificate, key).of_file("use", ca)?,
             generations: cluster.generations([])?,
             roles: Roles::all(),
         })
@@ -138,6 +143,31 @@ impl Authority {
         }
         Ok((serial, params.signed_by(key, &self.issuer)?.pem()))
     }
+}
+
+/// Reads a key, and finds the root to which it belongs.
+pub(crate) fn root_of_key<'a>(
+    roots: &'a Roots,
+    file: &Path,
+) -> Result<(KeyPair, Option<&'a Root>), Error> {
+    const ACTION: &str = "issue certificates without";
+    let key = KeyPair::from_pem(&fs::read_to_string(file).of_file(ACTION, file)?);
+    let key = key.of_file(ACTION, file)?;
+    let root = roots.iter().find(|root| root.public_key == key.public_key_raw());
+    Ok((key, root))
+}
+
+fn new_root(
+    name: String,
+    more_of_subject: impl IntoIterator<Item = (DnType, String)>,
+) -> Result<(Issuer<'static, KeyPair>, Issued), Error> {
+    let mut params = base_params(name, Vec::new(), AUTHORITY_LIFETIME)?;
+    more_of_subject.into_iter().for_each(|(kind, text)| params.distinguished_name.push(kind, text));
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    let key = new_key()?;
+    let issued = Issued { cert: params.self_signed(&key)?.pem(), key: key.serialize_pem() };
+    Ok((Issuer::new(params, key), issued))
 }
 
 fn base_params(

@@ -8,34 +8,36 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use rustls::SignatureScheme;
 use rustls::client::ResolvesClientCert;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::UnixTime;
-use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 
 use crate::error::OfFile;
-use crate::{Certificate, Credentials, Error, Identity, certificate};
+use crate::{Certificate, Credentials, Error, Identity, Trust, certificate};
 
 #[derive(Debug)]
 pub(crate) struct OwnCertificate {
     files: Credentials,
-    verifier: Arc<dyn ClientCertVerifier>,
+    trust: Arc<Trust>,
     /// The versions of the files when they were last checked, and the last valid certificate and
     /// key.
     latest: Mutex<(Versions, Arc<CertifiedKey>)>,
 }
 
-/// Each file's inode number and change time.
-type Versions = [Option<(u64, i64, i64)>; 2];
+/// A file's inode number and change time.
+pub(crate) type FileVersion = Option<(u64, i64, i64)>;
+/// `ca.pem` is among the files, because a certificate may arrive before its root.
+type Versions = [FileVersion; 3];
 
 impl OwnCertificate {
-    pub fn load(files: Credentials, verifier: Arc<dyn ClientCertVerifier>) -> Result<Self, Error> {
-        Ok(Self { latest: Mutex::new((versions(&files), read(&files)?)), files, verifier })
+    pub fn load(files: Credentials, trust: Arc<Trust>) -> Result<Self, Error> {
+        Ok(Self { latest: Mutex::new((versions(&files, &trust), read(&files)?)), files, trust })
     }
 
     /// Checks that the certificate is valid and was issued to `holder`. A node calls this at
@@ -46,7 +48,7 @@ impl OwnCertificate {
     }
 
     pub fn current(&self) -> Arc<CertifiedKey> {
-        let versions = versions(&self.files);
+        let versions = versions(&self.files, &self.trust);
         let (seen, pair) = &mut *self.latest.lock().unwrap_or_else(PoisonError::into_inner);
         if std::mem::replace(seen, versions) != versions {
             match read(&self.files)
@@ -60,9 +62,12 @@ impl OwnCertificate {
     }
 
     fn check(&self, pair: &CertifiedKey, holder: Option<&Identity>) -> Result<(), Error> {
+        let verifier = &self.trust.current().of_clients;
         let problem =
-            match (self.verifier.verify_client_cert(&pair.cert[0], &[], UnixTime::now()), holder) {
-                (Err(error), _) => format!("it has expired or is another cluster's ({error})"),
+            match (verifier.verify_client_cert(&pair.cert[0], &[], UnixTime::now()), holder) {
+                (Err(error), _) => format!(
+                    "it has expired or is another cluster's, or ca.pem lacks its root ({error})"
+                ),
                 (_, Some(holder)) if holder_of(pair).as_ref() != Some(holder) => {
                     format!("it was not issued to the {holder}")
                 }
@@ -76,10 +81,12 @@ fn holder_of(pair: &CertifiedKey) -> Option<Identity> {
     Certificate::parse(&pair.cert[0]).map(|certificate| certificate.identity)
 }
 
-fn versions(Credentials { cert, key }: &Credentials) -> Versions {
-    [cert, key].map(|path| {
-        fs::metadata(path).ok().map(|file| (file.ino(), file.ctime(), file.ctime_nsec()))
-    })
+fn versions(Credentials { cert, key }: &Credentials, trust: &Trust) -> Versions {
+    [cert, key, &trust.file].map(|path| version_of(path))
+}
+
+pub(crate) fn version_of(path: &Path) -> FileVersion {
+    fs::metadata(path).ok().map(|file| (file.ino(), file.ctime(), file.ctime_nsec()))
 }
 
 pub(crate) fn read(Credentials { cert, key }: &Credentials) -> Result<Arc<CertifiedKey>, Error> {

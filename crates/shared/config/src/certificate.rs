@@ -10,12 +10,11 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use service::{Role, Roles};
-use sha2::{Digest, Sha256};
 use time::OffsetDateTime;
 
 use crate::error::OfFile;
 use crate::files::text_of;
-use crate::{Cluster, Error, Identity, Serial};
+use crate::{Error, Identity, RootName, Serial};
 
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -35,6 +34,10 @@ pub struct Certificate {
     #[serde(default = "Roles::all", skip_serializing_if = "Roles::are_all")]
     #[schemars(with = "Vec<service::Role>")]
     pub roles: Roles,
+    /// The root of the authority that has signed it. It is left out if that is the first.
+    #[serde(default, skip_serializing_if = "RootName::is_first")]
+    #[schemars(with = "String")]
+    pub root: RootName,
 }
 
 impl Certificate {
@@ -97,6 +100,7 @@ impl Certificate {
             )?,
             serial: Serial(u128::try_from(&certificate.serial).ok()?),
             expires: certificate.validity().not_after.to_datetime(),
+            root: RootName::of(certificate.issuer())?,
         })
     }
 }
@@ -109,23 +113,24 @@ pub(crate) fn validity(path: &Path) -> Option<Range<SystemTime>> {
     Some(validity.not_before.to_datetime().into()..validity.not_after.to_datetime().into())
 }
 
-impl Cluster {
-    /// Tells this cluster from others in every file that describes it, also after a recovery or a restore.
-    pub fn authority_fingerprint(&self) -> Result<String, Error> {
-        let digest = Sha256::digest(read(&self.ca)?);
-        Ok(format!("{:032x}", u128::from_be_bytes(*digest.first_chunk().expect("it has 32 bytes"))))
-    }
+pub(crate) fn read(path: &Path) -> Result<CertificateDer<'static>, Error> {
+    Ok(read_all(path)?.swap_remove(0))
 }
 
-pub(crate) fn read(path: &Path) -> Result<CertificateDer<'static>, Error> {
+/// Returns at least one.
+pub(crate) fn read_all(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     read_pem(path, "read the certificate", "`openssl x509` or `openssl pkcs12`")
 }
 
 pub(crate) fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>, Error> {
-    read_pem(path, "read the key", "`openssl pkey` or `openssl pkcs12 -nodes`")
+    Ok(read_pem(path, "read the key", "`openssl pkey` or `openssl pkcs12 -nodes`")?.swap_remove(0))
 }
 
-fn read_pem<T: PemObject>(path: &Path, action: &'static str, converter: &str) -> Result<T, Error> {
+fn read_pem<T: PemObject>(
+    path: &Path,
+    action: &'static str,
+    converter: &str,
+) -> Result<Vec<T>, Error> {
     let file = std::fs::read(path).of_file(action, path)?;
     let text = text_of(&file);
     let explain = |error| match error {
@@ -137,7 +142,9 @@ fn read_pem<T: PemObject>(path: &Path, action: &'static str, converter: &str) ->
         }
         other => other.to_string(),
     };
-    T::from_pem_slice(text.as_bytes()).map_err(explain).of_file(action, path)
+    let all: Result<Vec<_>, _> = T::pem_slice_iter(text.as_bytes()).collect();
+    let some = |all: Vec<_>| (!all.is_empty()).then_some(all).ok_or(pem::Error::NoItemsFound);
+    all.and_then(some).map_err(explain).of_file(action, path)
 }
 
 #[cfg(test)]
@@ -157,6 +164,7 @@ mod tests {
             serial: Serial(1),
             expires: (start + hour).into(),
             roles: Roles::all(),
+            root: RootName::default(),
         };
         let clock = Cell::new(start);
         let mut expiry = Box::pin(certificate.expiry(|| clock.get()));

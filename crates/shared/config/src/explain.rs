@@ -33,7 +33,7 @@ fn tls_cause(error: &rustls::Error) -> Option<&'static str> {
     use rustls::Error::{AlertReceived, InvalidCertificate, NoApplicationProtocol};
     Some(match error {
         InvalidCertificate(Fault::UnknownIssuer | Fault::BadSignature) => {
-            "it belongs to another cluster, or the ca.pem here is not this cluster's"
+            "it belongs to another cluster, or the ca.pem here is not this cluster's latest"
         }
         InvalidCertificate(Fault::NotValidForNameContext { .. }) => {
             "another node answers at that address, or a load balancer does; give each node's own address"
@@ -43,7 +43,7 @@ fn tls_cause(error: &rustls::Error) -> Option<&'static str> {
         }
         AlertReceived(Alert::UnknownCA | Alert::DecryptError) => {
             "it rejected the certificate in use here as another cluster's; use one of this \
-             cluster's certificates"
+             cluster's certificates, from a root that has not been retired"
         }
         AlertReceived(Alert::CertificateExpired) => {
             "the certificate in use here has expired, or that machine's clock is wrong"

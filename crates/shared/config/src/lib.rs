@@ -44,12 +44,16 @@ mod request;
 #[cfg(feature = "authority")]
 mod restore;
 mod revocation_check;
+mod roots;
 mod serial;
 mod sightings;
 mod signature;
 mod size;
 mod standby;
+#[cfg(feature = "authority")]
+mod succession;
 mod tls;
+mod trust;
 mod vouches;
 
 pub use certificate::Certificate;
@@ -81,12 +85,14 @@ pub use policy_file::PolicyFile;
 pub use presence::{Presence, presence_of};
 pub use relay::relay_server_name;
 pub use revocation_check::{INTENT_LASTS, could_serve_after_evicting, could_serve_without};
+pub use roots::{RootName, Roots, is_same_authority};
 pub use serial::Serial;
 pub use sightings::{Sighting, Sightings};
 pub use signature::{DocumentSigner, DocumentVerifier};
 pub use size::Size;
 pub use standby::{Closure, Standby};
 pub use tls::anonymous_api_tls;
+pub use trust::Trust;
 pub use vouches::{VouchRequest, Vouched, Vouches};
 
 /// How long before its expiry the warnings about a node's certificate begin. The alert

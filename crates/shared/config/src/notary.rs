@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use rustls::pki_types::{CertificateDer, UnixTime};
-use rustls::server::danger::ClientCertVerifier;
 use serde::{Deserialize, Serialize};
 
 use crate::cert_reload::{OwnCertificate, provider};
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
-use crate::{Certificate, Cluster, Error, Node};
+use crate::{Certificate, Cluster, Error, Node, Trust};
 
 /// Precedes every text, so that a signature is good for nothing else that the key signs.
 const CONTEXT: &[u8] = b"Meridian node's statement\0";
@@ -25,21 +24,19 @@ pub struct Signed {
 
 pub struct Notary {
     own: OwnCertificate,
-    ca_verifier: Arc<dyn ClientCertVerifier>,
+    trust: Arc<Trust>,
 }
 
 impl Notary {
     pub fn new(cluster: &Cluster, node: &Node) -> Result<Self, Error> {
-        let ca_verifier = cluster.ca_verifier()?;
-        Ok(Self {
-            own: OwnCertificate::load(node.credentials(), ca_verifier.clone())?,
-            ca_verifier,
-        })
+        let trust = Trust::load(&cluster.ca)?;
+        Ok(Self { own: OwnCertificate::load(node.credentials(), trust.clone())?, trust })
     }
 
     pub fn sign(&self, text: String) -> Signed {
         let own = self.own.current();
-        let signer = own.key.choose_scheme(&self.ca_verifier.supported_verify_schemes());
+        let signer =
+            own.key.choose_scheme(&self.trust.latest().of_clients.supported_verify_schemes());
         let signature = signer.and_then(|it| it.sign(&[CONTEXT, text.as_bytes()].concat()).ok());
         let signature = signature.expect("a key that has been loaded can sign");
         Signed { text, certificate: own.cert[0].to_vec(), signature }
@@ -48,19 +45,19 @@ impl Notary {
     /// Returns the signer and the text, if the signature is by an unexpired certificate of this
     /// cluster. The caller must decide whether to trust that signer.
     pub fn verify<'a>(&self, signed: &'a Signed) -> Option<(Certificate, &'a str)> {
-        signed.verify_with(&*self.ca_verifier)
+        signed.verify_with(&self.trust)
     }
 }
 
 impl Signed {
     /// Like [`Notary::verify`], for a caller that signs nothing and so needs no valid key of its own.
     pub fn verify(&self, cluster: &Cluster) -> Result<Option<(Certificate, &str)>, Error> {
-        Ok(self.verify_with(&*cluster.ca_verifier()?))
+        Ok(self.verify_with(&*Trust::load(&cluster.ca)?))
     }
 
-    fn verify_with(&self, ca_verifier: &dyn ClientCertVerifier) -> Option<(Certificate, &str)> {
+    fn verify_with(&self, trust: &Trust) -> Option<(Certificate, &str)> {
         let certificate = CertificateDer::from(&self.certificate[..]);
-        ca_verifier.verify_client_cert(&certificate, &[], UnixTime::now()).ok()?;
+        trust.current().of_clients.verify_client_cert(&certificate, &[], UnixTime::now()).ok()?;
         let (_, parsed) = x509_parser::parse_x509_certificate(&certificate).ok()?;
         let key = &parsed.public_key().subject_public_key.data;
         let message = [CONTEXT, self.text.as_bytes()].concat();

@@ -3,9 +3,12 @@
 //! Invariant: it opens no node's port, and no client takes it for a node's. It is not valid for client
 //! authentication, and it names no host at which a node is called.
 
+use std::{fs, io};
+
 use rustls::pki_types::ServerName;
 
-use crate::{Cluster, Credentials, Error};
+use crate::error::OfFile;
+use crate::{Cluster, Credentials, Error, RootName, certificate};
 
 /// Every relay's certificate has this name, and no other certificate has. So a gateway does not take
 /// a node for a relay.
@@ -23,6 +26,26 @@ impl Cluster {
             return Err(Error::Layout(format!("{host:?} is not a host's name or IP address")));
         }
         Ok(Credentials::named(&self.directory().join("relays"), host))
+    }
+
+    /// The host of each relay that has a certificate here, and the root that has signed it.
+    pub fn roots_of_relays(&self) -> Result<Vec<(String, RootName)>, Error> {
+        let (directory, mut relays) = (self.directory().join("relays"), Vec::new());
+        let entries = match fs::read_dir(&directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(relays),
+            entries => entries.of_file("list", &directory)?,
+        };
+        for entry in entries {
+            let entry = entry.of_file("list", &directory)?;
+            if let Some(host) = entry.file_name().to_string_lossy().strip_suffix(".pem") {
+                let bytes = certificate::read(&entry.path())?;
+                let parsed = x509_parser::parse_x509_certificate(&bytes).ok();
+                let root = parsed.and_then(|(_, parsed)| RootName::of(parsed.issuer()));
+                let root = root.ok_or("it was not issued by a Meridian cluster");
+                relays.push((host.to_owned(), root.of_file("read", &entry.path())?));
+            }
+        }
+        Ok(relays)
     }
 
     /// Puts a new key and certificate in the files of the relay at this host.

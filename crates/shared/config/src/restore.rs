@@ -137,7 +137,14 @@ impl Cluster {
             Some((theirs, ours)) => {
                 theirs.canonicalize().and_then(|it| symlink(it, ours)).of_file("link", ours)?
             }
-            None => copy(&predecessor.ca_key, &self.ca_key, SECRET)?,
+            None => {
+                copy(&predecessor.ca_key, &self.ca_key, SECRET)?;
+                // A root that has been added, and does not sign yet, has its key beside that one.
+                let newest = predecessor.roots()?.newest();
+                if predecessor.key_of_root(newest).exists() {
+                    copy(&predecessor.key_of_root(newest), &self.key_of_root(newest), SECRET)?;
+                }
+            }
         }
         for (_, record) in predecessor.records()? {
             let name = record.file_name().expect("it is named for a serial number");

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Certificate, Serial};
+use crate::{Certificate, RootName, Serial};
 
 #[derive(Clone, Debug, Deserialize, JsonSchema, Serialize)]
 pub struct Sightings {
@@ -16,6 +16,10 @@ pub struct Sightings {
     /// Whether the node is in touch with a leader, and so has the policy of the nodes that serve.
     /// If not, it may have missed a revocation.
     pub in_touch: bool,
+    /// The roots of the certificate authority that the node trusts.
+    #[serde(default)]
+    #[schemars(with = "Vec<String>")]
+    pub roots: Vec<RootName>,
 }
 
 /// A member's or an operator's certificate that a node has admitted.

@@ -6,25 +6,23 @@
 //! be forgotten. Revocation is not checked here. It must also close connections that are already
 //! open, so the owner of each connection watches for it.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use rustls::client::danger::HandshakeSignatureValid;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::client::WantsClientCert;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{ResolvesServerCert, WebPkiClientVerifier};
+use rustls::server::{ParsedCertificate, ResolvesServerCert};
 use rustls::sign::SingleCertAndKey;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore,
+    CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct, DistinguishedName,
     ServerConfig, SignatureScheme,
 };
 use service::Caller;
 
 use crate::cert_reload::{self, OwnCertificate, provider};
-use crate::error::OfFile;
-use crate::{Certificate, Cluster, Credentials, Error, Identity, Node, PeerClock, certificate};
+use crate::{Certificate, Cluster, Credentials, Error, Identity, Node, PeerClock, Roots, Trust};
 
 impl Cluster {
     pub fn api_server_tls(&self, node: &Node) -> Result<Arc<ServerConfig>, Error> {
@@ -58,54 +56,108 @@ impl Cluster {
     }
 
     fn server_tls(&self, node: &Node, port: Port) -> Result<Arc<ServerConfig>, Error> {
-        let (holder, ca_verifier) = (Identity::Node(node.name.clone()), self.ca_verifier()?);
-        let own = OwnCertificate::load(node.credentials(), ca_verifier.clone())?;
+        let (holder, trust) = (Identity::Node(node.name.clone()), Trust::load(&self.ca)?);
+        let own = OwnCertificate::load(node.credentials(), trust.clone())?;
         own.check_is_of(&holder)?;
-        Ok(port.serve(Arc::new(own), ca_verifier))
+        Ok(port.serve(Arc::new(own), trust))
     }
 
     /// Returns the settings of the ISO 20022 relay at this host, which admits the API's callers.
     pub fn relay_server_tls(&self, host: &str) -> Result<Arc<ServerConfig>, Error> {
         let own = SingleCertAndKey::from(cert_reload::read(&self.files_of_relay(host)?)?);
-        Ok(Port::Api.serve(Arc::new(own), self.ca_verifier()?))
+        Ok(Port::Api.serve(Arc::new(own), Trust::load(&self.ca)?))
     }
 
     fn client_tls(&self, files: Credentials, port: Port) -> Result<Arc<ClientConfig>, Error> {
-        let mut config = ClientConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()
-            .expect("the provider has TLS 1.3")
-            .with_root_certificates(self.roots()?)
-            .with_client_cert_resolver(Arc::new(OwnCertificate::load(files, self.ca_verifier()?)?));
+        let trust = Trust::load(&self.ca)?;
+        let own = Arc::new(OwnCertificate::load(files, trust.clone())?);
+        let mut config = ServerVerifier::Trusted(trust).client().with_client_cert_resolver(own);
         config.alpn_protocols = port.protocols();
         Ok(Arc::new(config))
-    }
-
-    /// Returns a verifier that accepts any unexpired certificate that this cluster signed.
-    pub(crate) fn ca_verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, Error> {
-        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
-        verifier.build().of_file("trust", &self.ca)
-    }
-
-    fn roots(&self) -> Result<Arc<RootCertStore>, Error> {
-        let mut roots = RootCertStore::empty();
-        roots.add(certificate::read(&self.ca)?).of_file("trust", &self.ca)?;
-        Ok(Arc::new(roots))
     }
 }
 
 /// Returns settings with no certificate of their own. They suffice to see whether a node of this
-/// authority, whose certificate is given as PEM, listens on an API port.
+/// authority, whose roots are given as PEM, listens on an API port. They authenticate nobody.
 pub fn anonymous_api_tls(authority: &str) -> Result<Arc<ClientConfig>, Error> {
-    let (mut roots, name) = (RootCertStore::empty(), Path::new("ca.pem"));
-    let root = CertificateDer::from_pem_slice(authority.as_bytes()).of_file("trust", name)?;
-    roots.add(root).of_file("trust", name)?;
-    let mut config = ClientConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()
-        .expect("the provider has TLS 1.3")
-        .with_root_certificates(roots)
-        .with_no_client_auth();
+    let mut config =
+        ServerVerifier::Claimed(Roots::parse(authority)?).client().with_no_client_auth();
     config.alpn_protocols = Port::Api.protocols();
     Ok(Arc::new(config))
+}
+
+#[derive(Debug)]
+enum ServerVerifier {
+    /// Accepts a certificate that one of the trusted roots has signed.
+    Trusted(Arc<Trust>),
+    /// Accepts one that names this authority as its issuer. A backup knows nothing of a later root, and a
+    /// node that has moved to it would otherwise pass for stopped, so that a restore makes a second ledger.
+    Claimed(Roots),
+}
+
+impl ServerVerifier {
+    fn client(self) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+        ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .expect("the provider has TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(self))
+    }
+}
+
+/// The part of a verifier that checks a handshake's signature, and so needs no root.
+macro_rules! verify_signatures {
+    () => {
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            provider().signature_verification_algorithms.supported_schemes()
+        }
+
+        fn verify_tls12_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            let algorithms = provider().signature_verification_algorithms;
+            rustls::crypto::verify_tls12_signature(message, certificate, signature, &algorithms)
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            let algorithms = provider().signature_verification_algorithms;
+            rustls::crypto::verify_tls13_signature(message, certificate, signature, &algorithms)
+        }
+    };
+}
+
+impl ServerCertVerifier for ServerVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        intermediates: &[CertificateDer],
+        name: &ServerName,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        match self {
+            Self::Trusted(trust) => {
+                let verifier = &trust.current().of_servers;
+                verifier.verify_server_cert(certificate, intermediates, name, ocsp, now)
+            }
+            Self::Claimed(roots) if roots.is_named_as_issuer_of(certificate) => {
+                let parsed = ParsedCertificate::try_from(certificate)?;
+                rustls::client::verify_server_name(&parsed, name)?;
+                Ok(ServerCertVerified::assertion())
+            }
+            Self::Claimed(_) => Err(CertificateError::UnknownIssuer.into()),
+        }
+    }
+
+    verify_signatures!();
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -115,15 +167,11 @@ enum Port {
 }
 
 impl Port {
-    fn serve(
-        self,
-        own: Arc<dyn ResolvesServerCert>,
-        ca_verifier: Arc<dyn ClientCertVerifier>,
-    ) -> Arc<ServerConfig> {
+    fn serve(self, own: Arc<dyn ResolvesServerCert>, trust: Arc<Trust>) -> Arc<ServerConfig> {
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
             .expect("the provider has TLS 1.3")
-            .with_client_cert_verifier(Arc::new(PortVerifier { port: self, ca_verifier }))
+            .with_client_cert_verifier(Arc::new(PortVerifier { port: self, trust }))
             .with_cert_resolver(own);
         config.alpn_protocols = self.protocols();
         // Session resumption is disabled, because a resumed session would keep using the original
@@ -153,7 +201,7 @@ impl Port {
 #[derive(Debug)]
 struct PortVerifier {
     port: Port,
-    ca_verifier: Arc<dyn ClientCertVerifier>,
+    trust: Arc<Trust>,
 }
 
 impl ClientCertVerifier for PortVerifier {
@@ -163,35 +211,16 @@ impl ClientCertVerifier for PortVerifier {
         intermediates: &[CertificateDer],
         now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
-        let verified = self.ca_verifier.verify_client_cert(certificate, intermediates, now)?;
+        let verified =
+            self.trust.current().of_clients.verify_client_cert(certificate, intermediates, now)?;
         let admitted =
             Certificate::parse(certificate).is_some_and(|it| self.port.admits(&it.identity));
         admitted.then_some(verified).ok_or(CertificateError::ApplicationVerificationFailure.into())
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        self.ca_verifier.root_hint_subjects()
+        self.trust.current().of_clients.root_hint_subjects()
     }
 
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.ca_verifier.supported_verify_schemes()
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.ca_verifier.verify_tls12_signature(message, certificate, signature)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.ca_verifier.verify_tls13_signature(message, certificate, signature)
-    }
+    verify_signatures!();
 }

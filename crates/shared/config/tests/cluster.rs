@@ -611,3 +611,41 @@ mod known_issues {
         assert!(range.covers(serial), "that witness's key still works");
     }
 }
+
+#[test]
+fn running_programs_follow_ca_pem_unless_it_is_damaged_earlier_or_another_clusters() {
+    let ((_directory, mut cluster), (_other_directory, other)) = (create(), create());
+    let (a1, first) = (cluster.node("a1").unwrap().clone(), fs::read(&cluster.ca).unwrap());
+    let (client, server) =
+        (cluster.api_client_tls(member()).unwrap(), cluster.api_server_tls(&a1).unwrap());
+    let root_seen =
+        || handshake_of(client.clone(), a1.server_name(), server.clone()).map(|it| it.root);
+
+    let root = cluster.add_root().unwrap();
+    cluster.issue(&[Identity::Member(7.try_into().unwrap())].into(), None).unwrap();
+    assert!(root_seen().unwrap().is_first());
+    cluster.switch_root().unwrap();
+    let holders = [Identity::Member(7.try_into().unwrap()), Identity::Node("a1".into())];
+    cluster.issue(&holders.into(), None).unwrap();
+    cluster.retire_roots().unwrap();
+    assert_eq!(root_seen(), Some(root));
+    assert_eq!(fs::read(cluster.ca.with_extension("retired.pem")).unwrap(), first);
+    assert!(cluster.key_of_root(Default::default()).exists());
+
+    let (last, foreign) = (fs::read(&cluster.ca).unwrap(), fs::read(&other.ca).unwrap());
+    for wrong in [&last[..300], b"", &first, &foreign, &[&last[..], &foreign].concat()] {
+        fs::write(&cluster.ca, wrong).unwrap();
+        assert_eq!(root_seen(), Some(root));
+    }
+}
+
+#[test]
+fn a_root_whose_key_is_lost_can_be_replaced() {
+    let (_directory, mut cluster) = create();
+    fs::remove_dir_all(cluster.ca_key.parent().unwrap()).unwrap();
+    let root = cluster.add_root().unwrap();
+    cluster.switch_root().unwrap();
+    cluster.issue_members([8.try_into().unwrap()]).unwrap();
+    let files = cluster.credentials(Caller::Member(8.try_into().unwrap())).unwrap();
+    assert_eq!(Certificate::load(&files.cert).unwrap().root, root);
+}

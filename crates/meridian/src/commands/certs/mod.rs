@@ -1,5 +1,6 @@
 //! `meridian certs`
 
+mod authority;
 mod issue;
 mod revoke;
 
@@ -64,6 +65,7 @@ enum Action {
     /// List the certificates that this host or any node knows of, and whether each is in use or revoked
     #[command(after_help = EXAMPLE)]
     List(ClusterArgs),
+    Authority(authority::Args),
 }
 
 #[derive(clap::Args)]
@@ -85,6 +87,7 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Action::Rotate(args) => issue(args, true),
         Action::Revoke(args) => revoke(args),
         Action::List(cluster) => list(&cluster.load()?),
+        Action::Authority(args) => authority::run(args),
     }
 }
 
@@ -101,7 +104,7 @@ fn list(cluster: &Cluster) -> Result<Report> {
     let (mut json, mut text) = (Vec::new(), format!("{:20} {:32}  expires\n", "holder", "serial"));
     let survey = block_on(CertificateSurvey::of_all(cluster))??;
     let known = Certificate::sorted(cluster.issued()?.into_iter().chain(survey.certificates()));
-    for Certificate { identity, serial, expires, roles } in known {
+    for Certificate { identity, serial, expires, roles, root } in known {
         let (holder, expires, stamp) =
             (identity.to_string(), expires.date().to_string(), policy.revocation_of(serial));
         let sightings = survey.callers().filter(|(_, it)| it.certificate.serial == serial);
@@ -116,7 +119,7 @@ fn list(cluster: &Cluster) -> Result<Report> {
         let roles = matches!(identity, Identity::Operator(_)).then_some(roles);
         json.push(json!({
             "holder": holder, "serial": serial, "expires": expires, "revoked": stamp, "connections": connections,
-            "roles": roles,
+            "roles": roles, "root": root,
         }));
     }
     Ok(Report::new(&json!({ "certificates": json }), text))

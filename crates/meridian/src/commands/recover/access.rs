@@ -251,7 +251,10 @@ pub fn run_step(args: StepArgs) -> Result<Report> {
         release(),
         request.release
     );
-    ensure!(authority(cluster)? == request.authority, "this machine belongs to another cluster");
+    ensure!(
+        config::is_same_authority(&authority(cluster)?, &request.authority),
+        "this machine belongs to another cluster"
+    );
     ensure!(
         cluster.node(name)?.key.exists(),
         "this machine is not {name}; check the --shell command"

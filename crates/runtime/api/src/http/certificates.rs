@@ -18,6 +18,7 @@ pub(super) async fn sightings(
 ) -> Json<Sightings> {
     Json(Sightings {
         in_touch: backend.is_in_touch(),
+        roots: backend.trust().map(|trust| trust.roots().names()).unwrap_or_default(),
         own: backend.certificate(),
         callers: shared.callers.sightings(),
         ranges: shared.policy.current().ranges().collect(),
