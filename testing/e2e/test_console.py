@@ -192,6 +192,8 @@ def test_the_business_is_shown_and_users_text_stays_text(browser, lab, tmp_path)
         expect(seven).to_have_text(at_first)
         press(page, "member 8")
         expect(page.locator("#found b")).to_have_text("1,250")
+        lab.operate("members", "stop-debits", "8")
+        expect(look_up(page, "member 8")).to_contain_text("debits stopped")
 
         look_up(page, "1")
         expect(statement.locator("tbody tr")).to_have_count(50)

@@ -113,6 +113,7 @@ def live_position(it: wire.LivePosition) -> model.LivePosition:
         int(it.overdraft_limit),
         int(it.available),
         _time(it.time_unix_ms),
+        model.MemberStatus(it.status),
     )
 
 

@@ -81,6 +81,7 @@ class DeclineReason(_OpenEnum):
     OVERFLOW = 5
     DEADLINE_PASSED = 6
     TOO_MANY_HOLDS = 7
+    DEBITS_STOPPED = 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -299,9 +300,16 @@ class Position:
     totals: Totals | None = None
 
 
+class MemberStatus(_OpenEnum):
+    OTHER = 0
+    ACTIVE = 1
+    DEBITS_STOPPED = 2  # Its new payments, holds and returns are declined. It can still receive.
+    SUSPENDED = 3
+
+
 @dataclass(frozen=True, slots=True)
 class LivePosition:
-    """The sums over a member's accounts at one instant."""
+    """A member's status and the sums over its accounts, at one instant."""
 
     balance: int
     opening_balance: int
@@ -309,6 +317,12 @@ class LivePosition:
     overdraft_limit: int
     available: int
     time: datetime
+    status: MemberStatus = MemberStatus.ACTIVE
+
+    @property
+    def net_debit(self) -> int:
+        """What it has paid out or held, less what it has received or been funded with."""
+        return self.opening_balance + self.held - self.balance
 
 
 @dataclass(frozen=True, slots=True)

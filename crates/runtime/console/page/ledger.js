@@ -120,12 +120,15 @@ function ofStatement(number, { postings, next, opening_balance }) {
   ];
 }
 
-function ofMember({ balance, held, overdraft_limit, available }) {
+function ofMember(position) {
+  const { balance, held, overdraft_limit, available, net_debit, status } = position;
   return facts({
     Position: html("b", {}, money(balance)),
     Held: money(held),
     "Overdraft limits": money(overdraft_limit),
     Available: money(available),
+    Status: badge(status, status === "active" ? "good" : "warn"),
+    "Net debit": money(net_debit),
   });
 }
 

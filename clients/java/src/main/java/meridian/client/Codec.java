@@ -193,7 +193,8 @@ final class Codec {
         new BigInteger(it.getHeld()),
         new BigInteger(it.getOverdraftLimit()),
         new BigInteger(it.getAvailable()),
-        time(it.getTimeUnixMs()));
+        time(it.getTimeUnixMs()),
+        sameName(it.getStatus(), "STATUS_", LivePosition.Status.OTHER));
   }
 
   static Cutoff cutoff(Wire.Cutoff cutoff) {

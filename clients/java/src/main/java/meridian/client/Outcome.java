@@ -43,6 +43,7 @@ public sealed interface Outcome extends PaymentOutcome {
     OVERFLOW,
     DEADLINE_PASSED,
     TOO_MANY_HOLDS,
+    DEBITS_STOPPED,
     /** A reason that was added after this version of the library. */
     OTHER
   }
