@@ -483,6 +483,26 @@ tests:
               summary: A certificate of the standby's machine b2 ends within 60 days.
               runbook: docs/runbook.md#meridianstandbycertificateexpiring
 
+  - name: headroom is low for each member by itself, through a scrape without it, until it has more
+    interval: 30s
+    input_series:
+      - series: 'meridian_member_low{node="a1", member="7"}'
+        values: 0 0 1 stale 1 0 0
+      - series: 'meridian_member_low{node="a1", member="8"}'
+        values: 0x6
+    alert_rule_test:
+      - eval_time: 30s
+        alertname: MeridianLowHeadroom
+      - eval_time: 100s
+        alertname: MeridianLowHeadroom
+        exp_alerts:
+          - exp_labels: {severity: ticket, member: "7"}
+            exp_annotations:
+              summary: Member 7 is close to its net debit cap.
+              runbook: docs/runbook.md#meridianlowheadroom
+      - eval_time: 3m
+        alertname: MeridianLowHeadroom
+
   - name: the duty cutoff is missed once it is overdue at every node, and until one has seen another
     interval: 1m
     input_series:

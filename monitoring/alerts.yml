@@ -297,6 +297,14 @@ groups:
           summary: No backup has succeeded for 26 hours.
           runbook: docs/runbook.md#meridianbackupmissed
 
+      - alert: MeridianLowHeadroom
+        # A node leaves the figure out of a scrape if the ledger is slow to answer.
+        expr: max by (member) (last_over_time(meridian_member_low[1m])) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: Member {{ $labels.member }} is close to its net debit cap.
+          runbook: docs/runbook.md#meridianlowheadroom
+
       - alert: MeridianCutoffMissed
         expr: time() - max(meridian_last_duty_seconds{duty="cutoff"}) > 26 * 3600
         for: 15m

@@ -194,6 +194,8 @@ def test_the_business_is_shown_and_users_text_stays_text(browser, lab, tmp_path)
         expect(page.locator("#found b")).to_have_text("1,250")
         lab.operate("members", "stop-debits", "8")
         expect(look_up(page, "member 8")).to_contain_text("debits stopped")
+        lab.operate("members", "set-cap", "7", "--cap", "2000", "--warn-below", "800")
+        expect(look_up(page, "member 7")).to_contain_text("Headroom750 low")
 
         look_up(page, "1")
         expect(statement.locator("tbody tr")).to_have_count(50)

@@ -44,6 +44,8 @@ pub struct Settings {
     pub cutoff_every: Option<Duration>,
     /// Whether an operator keeps changing the busiest accounts.
     pub changes: bool,
+    /// Whether every bank has a net debit cap.
+    pub caps: bool,
 }
 
 pub struct Testbed {

@@ -11,6 +11,7 @@
 //! earlier ones. It is timed from that instant until its final answer, so a stall counts against
 //! every request that it delays. This avoids coordinated omission.
 
+mod caps;
 mod clock_sync;
 mod confirmed;
 mod connections;
@@ -38,6 +39,7 @@ mod timer;
 mod worker;
 mod workload;
 
+pub use caps::set_caps;
 pub use confirmed::{HoldFigures, Step, Term, holds_with_one_expiry};
 pub use connections::Protocol;
 pub use distributed::{Generators, Share, SharedSettings, join};

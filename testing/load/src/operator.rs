@@ -120,7 +120,13 @@ impl OperatorState {
             let reply = self.send_operation(AdminAction::CutOff).await?;
             spans.push(began..self.start.elapsed());
             if let Reply::Cutoff(cutoff) = reply {
-                self.call(self.member.0, &self.member.1, Call::Cutoff(Some(cutoff.number))).await?;
+                call_and_record(
+                    &self.load,
+                    self.member.0,
+                    &self.member.1,
+                    Call::Cutoff(Some(cutoff.number)),
+                )
+                .await?;
             }
             due = self.start.elapsed().max(due + every);
         }
@@ -139,8 +145,13 @@ impl OperatorState {
             // Repeating an operation must change nothing, however old it is.
             let (id, action, _) =
                 self.operations.borrow()[random.random_range(0..self.operations.borrow().len())];
-            self.call(Caller::Operator, &self.operator, AdminRequest::Operation(id, action).into())
-                .await?;
+            call_and_record(
+                &self.load,
+                Caller::Operator,
+                &self.operator,
+                AdminRequest::Operation(id, action).into(),
+            )
+            .await?;
         }
         Ok(())
     }
@@ -204,32 +215,39 @@ impl OperatorState {
 
     async fn send_operation(&self, action: AdminAction) -> Result<Reply> {
         let id = TransferId(rand::random());
-        let reply = self
-            .call(Caller::Operator, &self.operator, AdminRequest::Operation(id, action).into())
-            .await?;
+        let reply = call_and_record(
+            &self.load,
+            Caller::Operator,
+            &self.operator,
+            AdminRequest::Operation(id, action).into(),
+        )
+        .await?;
         let refusal = if let Reply::Changed { refusal, .. } = reply { refusal } else { None };
         self.operations.borrow_mut().push((id, action, refusal));
         Ok(reply)
     }
 
-    /// Makes a call and records it. The client's retries are recorded as one long attempt. That
-    /// tells the checker less than the separate attempts would, so it is sound.
-    async fn call(&self, caller: Caller, client: &Client, call: Call) -> Result<Reply> {
-        let sent = self.load.clock.now();
-        let mut reply = client.call(call.clone()).await;
-        while matches!(reply, Err(CallError::LedgerChanged(_)))
-            && await_acceptance(client.ledger()).await.is_ok()
-        {
-            reply = client.call(call.clone()).await;
-        }
-        let answer = reply.as_ref().ok().map(|reply| (self.load.clock.now(), reply));
-        self.load.record_admin(
-            AdminAttempt::of(caller, &call, sent, answer).expect("it is an admin call"),
-        );
-        Ok(reply?)
-    }
-
     async fn is_running_after(&self, wait: Duration) -> bool {
         timeout(wait, self.stop.clone().wait_for(|&stopped| stopped)).await.is_err()
     }
+}
+
+/// Makes a call and records it. The client's retries are recorded as one long attempt. That
+/// tells the checker less than the separate attempts would, so it is sound.
+pub(crate) async fn call_and_record(
+    load: &Load,
+    caller: Caller,
+    client: &Client,
+    call: Call,
+) -> Result<Reply> {
+    let sent = load.clock.now();
+    let mut reply = client.call(call.clone()).await;
+    while matches!(reply, Err(CallError::LedgerChanged(_)))
+        && await_acceptance(client.ledger()).await.is_ok()
+    {
+        reply = client.call(call.clone()).await;
+    }
+    let answer = reply.as_ref().ok().map(|reply| (load.clock.now(), reply));
+    load.record_admin(AdminAttempt::of(caller, &call, sent, answer).expect("it is an admin call"));
+    Ok(reply?)
 }

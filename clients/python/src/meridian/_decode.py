@@ -114,7 +114,12 @@ def live_position(it: wire.LivePosition) -> model.LivePosition:
         int(it.available),
         _time(it.time_unix_ms),
         model.MemberStatus(it.status),
+        _cap(it.cap) if it.HasField("cap") else None,
     )
+
+
+def _cap(it: wire.CapUse) -> model.Cap:
+    return model.Cap(it.cap, int(it.headroom), it.warn_below, it.low)
 
 
 def cutoff(message: wire.Cutoff) -> model.Cutoff:

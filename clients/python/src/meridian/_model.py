@@ -82,6 +82,7 @@ class DeclineReason(_OpenEnum):
     DEADLINE_PASSED = 6
     TOO_MANY_HOLDS = 7
     DEBITS_STOPPED = 8
+    CAP_EXCEEDED = 9
 
 
 @dataclass(frozen=True, slots=True)
@@ -300,6 +301,16 @@ class Position:
     totals: Totals | None = None
 
 
+@dataclass(frozen=True, slots=True)
+class Cap:
+    """A member's net debit cap, and what is left of it."""
+
+    limit: int
+    headroom: int  # A lower cap or a withdrawal can make it negative.
+    warn_below: int
+    low: bool  # Whether `headroom` is less than `warn_below`.
+
+
 class MemberStatus(_OpenEnum):
     OTHER = 0
     ACTIVE = 1
@@ -318,6 +329,7 @@ class LivePosition:
     available: int
     time: datetime
     status: MemberStatus = MemberStatus.ACTIVE
+    cap: Cap | None = None
 
     @property
     def net_debit(self) -> int:

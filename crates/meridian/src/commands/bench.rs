@@ -32,6 +32,7 @@ Example:
   meridian bench --protocol http --batch 100
   meridian bench --shape payroll                                           see --list-shapes
   meridian bench --confirmed
+  meridian bench --confirmed --caps
   meridian bench --flood 200000
   meridian bench --payrolls ordered
   meridian bench --seconds 300 --cutoff-every 30
@@ -113,6 +114,12 @@ pub struct Run {
     /// run
     #[arg(long)]
     changes: bool,
+    // This checks the net debit caps under load, and measures their cost. It is off because the contract
+    // workload has none. Turn it on after a change to the passes. See
+    // journal/decisions/1470-the-houses-controls-outside-the-passes.md.
+    /// Give every bank a net debit cap, which every tenth reaches, and check each answer against it
+    #[arg(long, conflicts_with = "cluster")]
+    caps: bool,
     /// Record the clients' requests and answers in this file, for `meridian check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -330,6 +337,7 @@ impl Run {
             owns_lab: self.cluster.is_none(),
             cutoff_every: self.cutoff_every.map(Duration::from_secs),
             changes: self.changes,
+            caps: self.caps,
         }
     }
 }

@@ -7,6 +7,7 @@ mod admin;
 mod authority;
 mod backups;
 mod berths;
+mod caps;
 mod certificates;
 mod cleanup;
 mod clocks;

@@ -86,6 +86,13 @@ fn one_operator_limits_what_a_bank_pays_and_it_takes_two_to_allow_more() {
     house.yes("members stop-debits 7 --as alice");
     house.takes_two(&format!("members resume-debits 7 --id {}", id(1)));
     assert_eq!(house.yes("position 7")["status"], "active");
+
+    house.yes("members set-cap 7 --cap 50 --as alice");
+    house.yes("members set-cap 7 --cap 40 --warn-below 5 --as alice");
+    house.takes_two(&format!("members set-cap 7 --cap 41 --id {}", id(2)));
+    assert_eq!(house.yes("position 7")["cap"], "41");
+    house.takes_two(&format!("members clear-cap 7 --id {}", id(3)));
+    assert_eq!(house.yes("position 7")["cap"], Value::Null);
 }
 
 #[test]

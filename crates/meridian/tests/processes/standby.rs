@@ -359,11 +359,12 @@ fn a_standby_that_is_given_up_stops() {
 }
 
 /// Each is a command, and is safe to repeat.
-fn restrictions() -> [String; 7] {
+fn restrictions() -> [String; 8] {
     [
         "accounts block 1 --member 7 --revision 0".into(),
         format!("members suspend 8 --id {}", id(60)),
         format!("accounts set-limit 3 --limit 5 --id {}", id(61)),
+        format!("members set-cap 9 --cap 70 --id {}", id(65)),
         format!("members stop-debits 9 --id {}", id(64)),
         "certs revoke --member 9".into(),
         "limits set 7 --reads 50".into(),
@@ -404,6 +405,7 @@ fn a_restriction_acts_at_once_and_is_confirmed_only_when_a_promotion_would_keep_
     let statuses = [1, 2, 3].map(|account| far(&format!("balance {account}"))["status"].clone());
     assert_eq!(statuses, ["blocked", "suspended", "blocked"]);
     assert_eq!(far("balance 3")["overdraft_limit"], "5");
+    assert_eq!(far("position 9")["cap"], "70");
     assert_eq!(far("position 9")["status"], "debits_stopped");
     assert_eq!(far("approvals list")["two_person"], true);
     let policy =

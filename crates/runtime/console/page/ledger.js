@@ -121,7 +121,7 @@ function ofStatement(number, { postings, next, opening_balance }) {
 }
 
 function ofMember(position) {
-  const { balance, held, overdraft_limit, available, net_debit, status } = position;
+  const { balance, held, overdraft_limit, available, net_debit, status, cap, headroom, low } = position;
   return facts({
     Position: html("b", {}, money(balance)),
     Held: money(held),
@@ -129,6 +129,8 @@ function ofMember(position) {
     Available: money(available),
     Status: badge(status, status === "active" ? "good" : "warn"),
     "Net debit": money(net_debit),
+    Cap: cap && money(cap),
+    Headroom: cap && [money(headroom), low && [" ", badge("low", "warn")]],
   });
 }
 

@@ -160,6 +160,7 @@ async fn a_request_must_name_its_ledger_if_and_only_if_it_may_lift_a_restriction
     let limit =
         |to: &str| change(json!({ "action": "set_limit", "account": "1", "overdraft_limit": to }));
     let quota = |to: u32| change(json!({ "action": "set_quota", "member": 7, "quota": to }));
+    let cap = |to: &str| change(json!({ "action": "set_cap", "member": 7, "cap": to }));
     let own = |act| (format!("/v1/members/7/accounts/1/{act}"), json!({ "block_revision": 1 }));
     let proposal = |step| (format!("/v1/proposals/1/{step}"), json!({}));
     let rate = |to: Value| ("/v1/policy".to_owned(), json!({ "limits": { "8": to } }));
@@ -167,6 +168,8 @@ async fn a_request_must_name_its_ledger_if_and_only_if_it_may_lift_a_restriction
         (on_account("block"), on_account("unblock")),
         (on_member("suspend"), on_member("reinstate")),
         (on_member("stop_debits"), on_member("resume_debits")),
+        (cap("0"), cap("1")),
+        (cap("0"), on_member("clear_cap")),
         (limit("0"), limit("1")),
         (quota(0), quota(1)),
         (

@@ -194,7 +194,13 @@ final class Codec {
         new BigInteger(it.getOverdraftLimit()),
         new BigInteger(it.getAvailable()),
         time(it.getTimeUnixMs()),
-        sameName(it.getStatus(), "STATUS_", LivePosition.Status.OTHER));
+        sameName(it.getStatus(), "STATUS_", LivePosition.Status.OTHER),
+        it.hasCap() ? Optional.of(cap(it.getCap())) : Optional.empty());
+  }
+
+  private static LivePosition.Cap cap(Wire.CapUse it) {
+    var headroom = new BigInteger(it.getHeadroom());
+    return new LivePosition.Cap(it.getCap(), headroom, it.getWarnBelow(), it.getLow());
   }
 
   static Cutoff cutoff(Wire.Cutoff cutoff) {

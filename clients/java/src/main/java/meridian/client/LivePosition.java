@@ -2,6 +2,7 @@ package meridian.client;
 
 import java.math.BigInteger;
 import java.time.Instant;
+import java.util.Optional;
 
 /** A member's status and the sums over its accounts, at one instant. */
 public record LivePosition(
@@ -11,7 +12,16 @@ public record LivePosition(
     BigInteger overdraftLimit,
     BigInteger available,
     Instant time,
-    Status status) {
+    Status status,
+    Optional<Cap> cap) {
+  /**
+   * A member's net debit cap, and what is left of it.
+   *
+   * @param headroom a lower cap or a withdrawal can make it negative
+   * @param low whether the headroom is less than {@code warnBelow}
+   */
+  public record Cap(long limit, BigInteger headroom, long warnBelow, boolean low) {}
+
   /** What it has paid out or held, less what it has received or been funded with. */
   public BigInteger netDebit() {
     return openingBalance.add(held).subtract(balance);

@@ -44,6 +44,7 @@ public sealed interface Outcome extends PaymentOutcome {
     DEADLINE_PASSED,
     TOO_MANY_HOLDS,
     DEBITS_STOPPED,
+    CAP_EXCEEDED,
     /** A reason that was added after this version of the library. */
     OTHER
   }

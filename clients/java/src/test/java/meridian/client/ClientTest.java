@@ -15,6 +15,7 @@ import io.grpc.inprocess.InProcessChannelBuilder;
 import io.grpc.inprocess.InProcessServerBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -886,6 +887,19 @@ class ClientTest {
     client.confirmBlocks(7, NEW).join();
     assertEquals(1, other.calls.size());
     assertEquals(7, other.calls.get(0).getConfirmBlocks().getMember());
+  }
+
+  @Test
+  void aPositionHasItsStatusAndItsCapIfThereIsOne() {
+    var sums = "balance: '70' opening_balance: '100' held: '5' overdraft_limit: '0' available: '65'";
+    var cap = "cap { cap: 30 headroom: '-5' warn_below: 10 low: true }";
+    home.script = call -> reply("position { " + sums + " status: STATUS_DEBITS_STOPPED " + cap + " }");
+    var capped = client.position(7).join();
+    assertEquals(LivePosition.Status.DEBITS_STOPPED, capped.status());
+    assertEquals(BigInteger.valueOf(35), capped.netDebit());
+    assertEquals(Optional.of(new LivePosition.Cap(30, BigInteger.valueOf(-5), 10, true)), capped.cap());
+    home.script = call -> reply("position { " + sums + " status: STATUS_ACTIVE }");
+    assertEquals(Optional.empty(), client.position(7).join().cap());
   }
 
   @Test
