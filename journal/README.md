@@ -115,6 +115,7 @@ These ten decisions explain the system, and are best read in this order.
 - [51 A cut-off is a Chandy-Lamport snapshot of running sums](decisions/51-cut-off-by-chandy-lamport-snapshot.md) (partly superseded by 113)
 - [52 Admin operations are idempotent, and partition 0 keeps their audit log](decisions/52-idempotent-admin-operations.md) (one rule superseded by 78)
 - [78 Account changes wait for reservations, and the leader judges an unknown feed cursor](decisions/78-changes-wait-for-reservations.md) (superseded by 113)
+- [1470 The house's controls, outside the passes](decisions/1470-the-houses-controls-outside-the-passes.md)
 - [1490 Settlement derives its IDs, and reads what is booked from the audit log](decisions/1490-settlement-keeps-no-state.md)
 - [1491 Open holds are listed by two bytes a row, and a search filters in the command](decisions/1491-open-holds-by-two-bytes-a-row.md)
 
