@@ -153,6 +153,9 @@ func (p *Payments) decide(call Call, node string) (answer *Call) {
 
 func (p *Payments) insistOn(call Call, node string) (answer *Call) {
 	p.persist(node, func(node string) bool {
+		if call.Kind == "change" { // One that lifts a restriction must name its ledger.
+			call.Named = readClusterFile(p.file()).ID
+		}
 		answer = p.client.send(call, node)
 		return answer.final() && !answer.isTooEarly()
 	})
