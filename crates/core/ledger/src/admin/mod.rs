@@ -293,6 +293,7 @@ impl Admin {
         if !books.answers.allow(|| Intent::Change(id, change), outcome) {
             return Some(Report::Undecided(id));
         }
+        books.state.caps.watch_all();
         let made = checked.and_then(|()| self.make_change(books, id, change));
         made.map(|()| books.explain_change(source)).err().map(|it| Report::Refused(id, it))
     }

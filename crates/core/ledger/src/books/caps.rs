@@ -17,11 +17,19 @@ use crate::{Books, Map};
 pub(crate) struct Caps {
     /// Each with this partition's loan, which is negative if it has lent.
     by_member: Map<MemberId, (Cap, i128)>,
+    /// The only members whose slices here may be below zero, if that is known. It saves visiting them all in each
+    /// epoch. A payment never takes a slice below zero unless its member is pooled.
+    #[serde(skip)]
+    watched: Option<Vec<MemberId>>,
 }
 
 impl Caps {
     pub fn is_empty(&self) -> bool {
         self.by_member.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_member.len()
     }
 
     pub fn of(&self, member: MemberId) -> Option<Cap> {
@@ -38,6 +46,19 @@ impl Caps {
 
     pub fn clear(&mut self, member: MemberId) {
         self.by_member.swap_remove(&member);
+    }
+
+    pub fn watch_only(&mut self, pooled: &[MemberId]) {
+        self.watched = Some(pooled.to_vec());
+    }
+
+    /// It must follow each of an operator's changes.
+    pub fn watch_all(&mut self) {
+        self.watched = None;
+    }
+
+    pub fn watched(&self) -> Vec<MemberId> {
+        self.watched.clone().unwrap_or_else(|| self.by_member.keys().copied().collect())
     }
 
     pub fn borrow(&mut self, member: MemberId, amount: i128) {
@@ -60,26 +81,22 @@ pub(crate) fn loans_cancel_out<'a>(all: impl Iterator<Item = &'a Caps>) -> bool 
 
 /// One partition's share of a sum. The shares add up to it, and none has the other sign.
 pub(crate) fn share(sum: i128, partition: PartitionId, partitions: usize) -> i128 {
-    let partitions = partitions as i128;
-    sum.div_euclid(partitions) + i128::from(i128::from(partition.0) < sum.rem_euclid(partitions))
+    // Rounding up for the first few partitions. A division of 128 bits is slow, and seldom needed.
+    let sum = sum.wrapping_add((partitions - 1 - partition.index()) as i128);
+    match u64::try_from(sum) {
+        Ok(sum) => (sum / partitions as u64).into(),
+        Err(_) => sum.div_euclid(partitions as i128),
+    }
 }
 
 impl Books {
-    /// This partition's slice of each capped member's headroom.
-    pub(crate) fn slices(&self) -> impl Iterator<Item = (MemberId, i128)> {
-        self.state.caps.by_member.iter().map(|(&member, it)| (member, self.slice_under(member, it)))
-    }
-
-    /// The member must have a cap.
-    pub(crate) fn slice(&self, member: MemberId) -> i128 {
-        self.state.caps.by_member.get(&member).map_or(0, |it| self.slice_under(member, it))
-    }
-
-    fn slice_under(&self, member: MemberId, (cap, loan): &(Cap, i128)) -> i128 {
+    /// This partition's slice of the member's headroom, if it has a cap.
+    pub(crate) fn slice(&self, member: MemberId) -> Option<i128> {
+        let (cap, loan) = self.state.caps.by_member.get(&member)?;
         let sums = self.state.positions.members.get(&member).copied().unwrap_or_default();
         let held = self.state.payments.holds.held_by(member);
         let partitions = self.placement().partitions.get().into();
-        share(cap.limit.wide(), self.id(), partitions) + loan
-            - (sums.opening_balance + held - sums.balance)
+        let net_debit = sums.opening_balance + held - sums.balance;
+        Some(share(cap.limit.wide(), self.id(), partitions) + loan - net_debit)
     }
 }

@@ -61,6 +61,9 @@ impl Books {
             self.state.positions.members.get(member).is_some_and(|it| it.balance == *sum)
         };
         require(balances.iter().all(is_its_sum), "a member's position is the sum of its balances")?;
+        let (caps, watched) = (&self.state.caps, self.state.caps.watched());
+        let is_known = |member| self.slice(member) >= Some(0) || watched.contains(&member);
+        require(caps.loans().all(|it| is_known(it.0)), "a slice below zero is watched")?;
         let has_incoming = self.state.incoming.is_some();
         require(has_incoming == (self.rules() >= Rules::V5), "room is reserved from rules 5")?;
         require(self.state.operators_legs.is_empty(), "operators' marks last for one epoch")

@@ -37,9 +37,14 @@ impl Books {
             }
         }
         // A slice below zero is short without any demand. The others add up to more than the headroom then.
-        let is_short =
-            |(member, slice): &(_, i128)| *slice < demand.get(member).map_or(0, |&it| it);
-        let short = Vec::from_iter(self.slices().filter(is_short).map(|(member, _)| member));
+        self.state
+            .caps
+            .watched()
+            .into_iter()
+            .for_each(|member| _ = demand.entry(member).or_default());
+        demand.retain(|&member, demand| self.slice(member).is_some_and(|slice| slice < *demand));
+        let mut short = Vec::from_iter(demand.into_keys());
+        short.sort_unstable();
 
         let mut rows = [&credit_rows.transfers, &credit_rows.legs, &debit_rows].map(|it| it.iter());
         for (requests, votes) in requests.iter().zip(votes) {
@@ -70,10 +75,12 @@ impl Books {
             PaymentRequest::Step(it) => Some((it.step.payment.debit, it.step.payment.legs.total())),
         });
         let rows = self.accounts.find_all(debits.clone().map(|(account, _)| account));
-        let mut demand = Map::default();
+        let capacity = rows.len().min(self.state.caps.len());
+        let mut demand = Map::with_capacity_and_hasher(capacity, Default::default());
         for ((_, amount), row) in debits.zip(rows) {
             // One that its account cannot cover would pool the member for nothing.
             if let Some(row) = row.map(|row| self.accounts.row(row))
+                && self.state.caps.of(row.member).is_some()
                 && amount.wide() <= row.balance.spendable(row.limit)
             {
                 *demand.entry(row.member).or_default() += amount.wide();
@@ -118,11 +125,12 @@ pub(super) struct Bidder<'a> {
 
 impl Bidding {
     /// It is `None` unless some member is pooled.
-    pub fn begin(books: &Books, votes: &[&Votes]) -> Option<Self> {
+    pub fn begin(books: &mut Books, votes: &[&Votes]) -> Option<Self> {
         let short = votes.iter().flat_map(|it| &it.caps).flat_map(|it| &it.short);
         let mut pooled = Vec::from_iter(short.copied());
         pooled.sort_unstable();
         pooled.dedup();
+        books.state.caps.watch_only(&pooled);
         (!pooled.is_empty()).then(|| {
             let stakes = vec![Vec::new(); votes.len()];
             Self {
@@ -241,7 +249,8 @@ impl Books {
                 *free_slots = self.state.payments.holds.free_slots_for(*member);
             }
         }
-        let slices = Vec::from_iter(pooled.into_iter().map(|it| (it, self.slice(it))));
+        let slices =
+            Vec::from_iter(pooled.into_iter().map(|it| (it, self.slice(it).unwrap_or_default())));
         for (verdicts, stakes) in verdicts.iter_mut().zip(stakes) {
             verdicts.pool =
                 Some(Pool { slices: slices.clone(), bids: bids.clone(), stakes }.into());
