@@ -103,6 +103,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1221 Requests are hashed a word at a time, placed once, and decided by one rule](decisions/1221-quick-checksums-and-one-debit-rule.md)
 - [1222 Under a high load, partitions execute on fixed threads](decisions/1222-partitions-on-fixed-threads.md)
 - [1223 Messages keep their copies of the steps, and what the passes still cost](decisions/1223-what-the-passes-still-cost.md)
+- [1450 A net debit cap is split into slices, and a debit beyond its slice is decided in the third pass](decisions/1450-the-net-debit-cap.md)
 - [355 A hold reserves room in the accounts that it will credit](decisions/355-holds-reserve-room.md)
 - [357 A node leaves its clock's jumps out, and sites that disagree give the earlier time](decisions/357-which-clocks-to-believe.md)
 - [410 A message between machines needs two senders](decisions/410-two-machines-vouch-for-a-message.md)
@@ -426,6 +427,7 @@ These patches are not part of the product.
 
 - [Holding back only the execution of a lone site's entries](experiments/hold-only-execution/README.md)
 - [Probes of the bytes written, a rejoin and a restart](experiments/bytes-and-restarts/README.md)
+- [What caps cost](experiments/cap-cost/README.md)
 - [No flood of entries in a stall](experiments/no-flood-in-a-stall/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
 - [What ISO 20022 gateways add to a payment's time](experiments/iso20022-times/README.md)
@@ -892,6 +894,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-780](bugs/promises-780-a-slow-bench-passed.md) | `meridian bench` passed however slow its transfers were | Fixed |
 | [promises-1181](bugs/promises-1181-four-plants-escape-their-scripts.md) | Four planted bugs escape their scripts | Open |
 | [promises-1410](bugs/promises-1410-a-drill-took-a-resent-confirmation-for-no-pause.md) | A drill took a resent confirmation for the lack of a pause | Fixed |
+| [promises-1451](bugs/promises-1451-a-scenario-never-lifted-its-block.md) | The Go checker's payments never lifted their block | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
