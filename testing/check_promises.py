@@ -21,7 +21,16 @@ HERE = Path(__file__).resolve().parent
 # These parts of ./test.sh cover promises that the checker cannot reach over HTTP.
 SUITES = ["python", "java", "guide", "alerts", "console", "faultdisk"]
 # Errors are planted in the records of these runs, to show that every rule can fail.
-PLANTED = ["upkeep", "disasters", "long-pause", "upgrade", "payments", "payments-caps", "payments-disasters", "history"]
+PLANTED = [
+    "upkeep",
+    "disasters",
+    "long-pause",
+    "upgrade",
+    "payments",
+    "payments-caps",
+    "payments-disasters",
+    "history",
+]
 
 
 def parse_options():
