@@ -85,15 +85,18 @@ fn time_reads() {
             offsets.iter().for_each(|&at| _ = blocks.record(archive, at, None).unwrap());
         });
     }
-    report("a retry", scattered.len(), &|archive| {
-        for &(key, at) in &scattered {
-            let (tables, unlisted_below) = Default::default();
-            let candidates =
-                Candidates { positions: vec![at], tables, unlisted_below, through: next };
-            assert!(matches!(
-                archive.read_decision(key, candidates, None),
-                LookupResult::Decided(..)
-            ));
-        }
-    });
+    let retries = ["a retry", "... prefetched, and opened again", "... prefetched, and kept open"];
+    for (way, name) in retries.into_iter().enumerate() {
+        report(name, scattered.len(), &|archive| {
+            for &(key, at) in &scattered {
+                let (tables, unlisted_below) = Default::default();
+                let candidates =
+                    Candidates { positions: vec![at], tables, unlisted_below, through: next };
+                let file = (way > 0).then(|| archive.prefetch_decision(&candidates)());
+                let file = file.filter(|_| way == 2).unwrap_or_default();
+                let found = archive.read_decision(key, candidates, file, None);
+                assert!(matches!(found, LookupResult::Decided(..)));
+            }
+        });
+    }
 }

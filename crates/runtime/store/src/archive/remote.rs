@@ -15,7 +15,7 @@ use objects::{Name, Stores};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use super::segments::parts;
+use super::segments::{LastRead, parts};
 use super::{Archive, Segments, object_name, sound_records};
 use crate::files::{Reaper, STEP_LEN};
 
@@ -132,8 +132,18 @@ impl Archive {
 
     /// Reads bytes from wherever they are. Without a `remote`, old ones cannot be read.
     pub fn read_bytes(&self, range: Range<u64>, remote: Option<&Remote>) -> io::Result<Vec<u8>> {
+        self.read_through(&mut LastRead::default(), range, remote)
+    }
+
+    /// The same with a file that may be open already.
+    pub(super) fn read_through(
+        &self,
+        last: &mut LastRead,
+        range: Range<u64>,
+        remote: Option<&Remote>,
+    ) -> io::Result<Vec<u8>> {
         // The watermark is looked at after the read, because it may rise meanwhile.
-        match (self.segments.read(range.clone()), remote) {
+        match (self.segments.read_through(last, range.clone()), remote) {
             (Err(_), Some(remote)) if self.segments.is_remote(range.start) => {
                 remote.read(self.partition, &self.segments, range, Access::Scattered)
             }

@@ -76,7 +76,9 @@ fn p2_an_id_that_has_left_the_index_is_found_and_never_looks_new() {
     let [up, down] = [Some(stores.into()), None].map(Remote::new);
     let uncached = up.without_cache();
     let look_up = |id, remote| match archive.find(StepKey::first(id)) {
-        IndexResult::At(it) => archive.read_decision(StepKey::first(id), it, Some(remote)),
+        IndexResult::At(it) => {
+            archive.read_decision(StepKey::first(id), it, Default::default(), Some(remote))
+        }
         IndexResult::NotBelow(offset) => LookupResult::AbsentBelow(offset),
         IndexResult::Unknown => LookupResult::Unreadable,
     };
