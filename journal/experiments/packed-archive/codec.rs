@@ -64,7 +64,7 @@ fn main() {
     let read = |part: fn(std::ops::Range<u64>) -> std::ops::Range<u64>| {
         timed(|| {
             for (start, bytes) in &packed {
-                let mut unpacker = Unpacker::new(*start, bytes.clone()).unwrap();
+                let mut unpacker = Unpacker::new(*start, bytes).unwrap();
                 black_box(unpacker.read(part(unpacker.range())).unwrap());
             }
         })

@@ -1,8 +1,8 @@
 use ledger::{
     AccountId, AccountStatus, ArchiveBatch, ArchiveOffset, Balance, CutoffNumber, Decision,
     Decline, DeclineReason, FAN_OUT, FeedChecksum, Leg, LinkedLegs, Notice, Opening, Outcome,
-    Payment, PaymentStep, Posting, Record, Reference, StepAction, StepDecision, StepOutcome,
-    Timestamp, Transfer, TransferId,
+    Payment, PaymentStep, Posting, PostingDetail, Record, Reference, StepAction, StepDecision,
+    StepOutcome, Timestamp, Transfer, TransferId,
 };
 use mutate::{Dice, spoil_bytes};
 use rand::{Rng, SeedableRng};
@@ -25,6 +25,16 @@ pub struct Writer {
 }
 
 impl Writer {
+    fn new(seed: u64, start: ArchiveOffset) -> Self {
+        Self {
+            dice: Dice::seed_from_u64(seed),
+            batch: ArchiveBatch::at(start),
+            time: Timestamp(1_800_000_000_000),
+            accounts: vec![(0, ArchiveOffset(77)); ACCOUNTS],
+            feeds: Default::default(),
+        }
+    }
+
     /// Some blocks, of which the first begins within a record.
     pub fn archive(seed: u64, blocks: u64) -> Vec<u8> {
         let len = blocks * BLOCK_LEN;
@@ -33,13 +43,7 @@ impl Writer {
 
     /// At least this many bytes of whole records.
     pub fn batch(seed: u64, start: ArchiveOffset, len: u64) -> ArchiveBatch {
-        let mut writer = Self {
-            dice: Dice::seed_from_u64(seed),
-            batch: ArchiveBatch::at(start),
-            time: Timestamp(1_800_000_000_000),
-            accounts: vec![(0, ArchiveOffset(77)); ACCOUNTS],
-            feeds: Default::default(),
-        };
+        let mut writer = Self::new(seed, start);
         while writer.batch.end().0 < start.0 + len {
             writer.payment();
         }
@@ -97,25 +101,35 @@ impl Writer {
             }
         }
         for (own, other, change) in [(from, to, -(units as i64)), (to, from, units as i64)] {
-            let (balance, previous) = self.accounts[own];
-            let mut posting = Posting {
-                transfer: id,
-                account: account(own),
-                member: member(own),
-                change,
-                balance: Balance(balance + change),
-                cutoff: CutoffNumber(time.0 / 50 % 1_000),
-                time,
-                counterparty: Some(account(other)).filter(|_| self.dice.random_bool(0.98)),
-                previous,
-                skip_link: self.dice.random_range(0..1_000_u64).saturating_sub(950),
-                mark: FeedChecksum::default(),
-            };
-            posting.mark = self.feeds[own % MEMBERS].0.after_posting(&posting.into());
-            let record =
-                detail.map_or(Record::Posted(posting), |it| Record::StepPosted(posting, it));
-            self.accounts[own] = (balance + change, self.list(own, &record, posting.mark));
+            self.post(id, [own, other], change, detail);
         }
+    }
+
+    fn post(
+        &mut self,
+        id: TransferId,
+        [own, other]: [usize; 2],
+        change: i64,
+        detail: Option<PostingDetail>,
+    ) {
+        let time = self.time;
+        let (balance, previous) = self.accounts[own];
+        let mut posting = Posting {
+            transfer: id,
+            account: account(own),
+            member: member(own),
+            change,
+            balance: Balance(balance + change),
+            cutoff: CutoffNumber(time.0 / 50 % 1_000),
+            time,
+            counterparty: Some(account(other)).filter(|_| self.dice.random_bool(0.98)),
+            previous,
+            skip_link: self.dice.random_range(0..1_000_u64).saturating_sub(950),
+            mark: FeedChecksum::default(),
+        };
+        posting.mark = self.feeds[own % MEMBERS].0.after_posting(&posting.into());
+        let record = detail.map_or(Record::Posted(posting), |it| Record::StepPosted(posting, it));
+        self.accounts[own] = (balance + change, self.list(own, &record, posting.mark));
     }
 
     fn decide(&mut self, step: PaymentStep, outcome: StepOutcome, parties: [usize; 2]) {
@@ -183,13 +197,21 @@ fn any_part_of_a_block_is_given_back_in_any_order_from_less_than_half_the_bytes(
     }
 }
 
-/// Two accounts that share a slot of the packer's table meet in a few blocks of each hundred.
+/// A few of the strangers take the payer's slot in the packer's table, between a decision and its posting.
 #[test]
-fn no_block_of_sound_records_is_left_as_it_is() {
-    let (mut packer, archive) = (Packer::default(), Writer::archive(4, 1_500));
-    assert!(
-        blocks_of(&archive).all(|(start, bytes)| packer.pack(start, bytes)[CRC_LEN] == COLUMNS)
-    );
+fn a_block_is_packed_whichever_of_its_accounts_share_a_slot() {
+    let mut packer = Packer::default();
+    for stranger in ACCOUNTS..20_000 {
+        let mut writer = Writer::new(1, ArchiveOffset(START));
+        for (id, payer) in [[(1, 0); 6], [(2, stranger); 6]].concat() {
+            let (amount, outcome) = (5.try_into().unwrap(), Outcome::Settled);
+            let transfer =
+                Transfer::new(TransferId(id), account(payer), account(1), amount).unwrap();
+            writer.batch.push(&Record::Decided(Decision { transfer, outcome, time: writer.time }));
+        }
+        [3, 1, 4].into_iter().for_each(|id| writer.post(TransferId(id), [0, 1], -5, None));
+        assert_eq!(packer.pack(START, &writer.batch.bytes)[CRC_LEN], COLUMNS, "{stranger}");
+    }
 }
 
 #[test]
