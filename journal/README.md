@@ -143,6 +143,7 @@ These ten decisions explain the system, and are best read in this order.
 - [259 Time-ordered IDs leave the index for a table in each object](decisions/259-time-ordered-ids-leave-the-index.md)
 - [260 A start looks only at recent segments](decisions/260-a-start-looks-only-at-recent-segments.md)
 - [1300 The archive is packed in blocks of 16 KiB, by a codec without tables](decisions/1300-packed-archive.md)
+- [1550 The archive's codec checks nothing as it packs, and the scrub does not unpack](decisions/1550-a-leaner-codec-for-the-archive.md)
 - [1302 The ID index packs its entries, and keeps its merges](decisions/1302-index-entries-of-eight-bytes.md)
 - [291 The archive keeps up on a slow disk](decisions/291-the-archive-keeps-up-on-a-slow-disk.md)
 - [307 A deletion needs only the newest checkpoint](decisions/307-a-deletion-needs-only-the-newest-checkpoint.md)
@@ -175,6 +176,7 @@ These ten decisions explain the system, and are best read in this order.
 - [203 Stalls of our own making, and how to tell them from the host's](decisions/203-stalls-of-our-own-making.md)
 - [204 A cheaper front, on the same libraries](decisions/204-a-cheaper-front.md)
 - [190 Pacing epochs and wake-ups](decisions/190-pacing-epochs-and-wake-ups.md)
+- [1551 An epoch waits for 32 transfers, for at most one more interval](decisions/1551-fewer-epochs-at-the-contracts-rate.md)
 - [226 What another member's use of payments may change for you](decisions/226-what-other-members-can-do-to-you.md)
 - [231 Execution stays on one thread, and costs less](decisions/231-one-cheaper-execution-thread.md)
 - [232 Short queues in an overload, and refusals at the API](decisions/232-short-queues-in-an-overload.md)

@@ -1,6 +1,6 @@
 # 1300 The archive is packed in blocks of 16 KiB, by a codec without tables
 
-**Status:** Current.
+**Status:** Current. [1550](1550-a-leaner-codec-for-the-archive.md) has made the codec quicker.
 
 - A transfer took 186 bytes of archive, for 22 bytes of information. It now takes 73, and a confirmed payment 240 in place of 594.
 - Records, offsets and digests are as they were. The store packs them on its appender's thread, and gives back the same bytes.

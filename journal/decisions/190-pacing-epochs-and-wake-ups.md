@@ -1,6 +1,6 @@
 # 190 Pacing epochs and wake-ups
 
-**Status:** In the product. The variables that chose each design are [a patch](../experiments/pacing/README.md).
+**Status:** In the product, with 32 commands in place of eight since [1551](1551-fewer-epochs-at-the-contracts-rate.md). The variables that chose each design are [a patch](../experiments/pacing/README.md).
 
 ## The problem
 
