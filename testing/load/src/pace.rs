@@ -10,6 +10,9 @@ use crate::{Protocol, Shape};
 
 /// Transfers a second for each worker. At this rate a worker is idle most of the time.
 const TRANSFERS_PER_WORKER: u64 = 10_000;
+/// Beyond a fifth of the cores, a further worker is started only for this many. Each draws the whole stream and
+/// wakes for itself, which takes CPU from the nodes, and makes all the workers later.
+const TRANSFERS_PER_BUSY_WORKER: u64 = 25_000;
 pub(crate) const OUTAGE_TIMEOUT: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Debug)]
@@ -43,7 +46,9 @@ impl Pace {
     /// client's timeout.
     pub fn open_loop(rate: u64) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let workers = (rate.div_ceil(TRANSFERS_PER_WORKER) as usize).min(cores * 3 / 8).max(1);
+        let [idle, busy] =
+            [TRANSFERS_PER_WORKER, TRANSFERS_PER_BUSY_WORKER].map(|it| rate.div_ceil(it) as usize);
+        let workers = idle.min(cores / 5).max(busy).min(cores * 3 / 8).max(1);
         let window = (4 * rate as usize / workers).clamp(1 << 12, 1 << 17);
         Self {
             workers,

@@ -108,7 +108,8 @@ impl Connection {
 
     fn take_event(&mut self) -> Option<String> {
         let end = memchr::memmem::find(&self.input, b"\n\n")?;
-        Some(String::from_utf8_lossy(self.input.drain(..end + 2).as_slice()).into_owned())
+        let event = String::from_utf8(self.input.drain(..end + 2).as_slice().to_vec());
+        Some(event.unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into_owned()))
     }
 }
 
