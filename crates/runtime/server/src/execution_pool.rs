@@ -1,5 +1,5 @@
-//! The threads on which a node's replicas execute side by side. They sleep unless execution would take over
-//! half of one thread: under a high load, and while the node replays a log or opens accounts in bulk.
+//! The threads on which a node's replicas execute side by side. They sleep unless the passes would take most
+//! of one thread: under a high load, and while the node replays a log or opens accounts in bulk.
 //!
 //! Each partition stays with one thread, and its data in that core's cache. The passes of an epoch follow each
 //! other sooner than a thread could sleep and wake, so a thread spins for a moment before it sleeps.
@@ -49,12 +49,13 @@ impl Demand {
     }
 
     /// Three threads divide six partitions evenly. Each change moves partitions between caches, so there are
-    /// few steps, and a number is given up only well below the work that led to it.
+    /// few steps. The same chores take about half as much CPU again once they are shared, so three threads must show
+    /// more work than one did, or they would stay for good after a surge.
     fn threads(&mut self, now: Instant) -> usize {
         if now >= self.since + WINDOW {
             let threads = match (self.spent.div_duration_f32(now - self.since), self.threads) {
                 (1.8.., _) | (1.5.., THREADS_MAX) => THREADS_MAX,
-                (0.55.., _) | (0.45.., 2..) => 3,
+                (0.6.., 1) | (0.75.., _) => 3,
                 _ => 1,
             };
             *self = Self { threads, ..Self::new(now) };
@@ -186,8 +187,8 @@ mod tests {
     }
 
     #[test]
-    fn helpers_are_woken_only_while_one_thread_would_be_over_half_full() {
-        let (mut now, busy) = (Instant::now(), [0.1, 0.5, 0.6, 0.5, 2.0, 1.6, 1.0, 0.4]);
+    fn helpers_are_woken_only_while_one_thread_would_be_mostly_full() {
+        let (mut now, busy) = (Instant::now(), [0.1, 0.55, 0.65, 0.9, 2.0, 1.6, 1.0, 0.7]);
         let mut demand = Demand::new(now);
         let threads = busy.map(|share| {
             (demand.spent, now) = (WINDOW.mul_f32(share), now + WINDOW);
