@@ -119,6 +119,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1470 The house's controls, outside the passes](decisions/1470-the-houses-controls-outside-the-passes.md)
 - [1490 Settlement derives its IDs, and reads what is booked from the audit log](decisions/1490-settlement-keeps-no-state.md)
 - [1491 Open holds are listed by two bytes a row, and a search filters in the command](decisions/1491-open-holds-by-two-bytes-a-row.md)
+- [1492 A day's seal is made outside the ledger, from the feeds](decisions/1492-seals-are-made-outside-the-ledger.md)
 
 ### Storage
 

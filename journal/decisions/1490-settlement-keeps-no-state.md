@@ -29,7 +29,7 @@ A build of the test profile, on a lab with 140 members, on a machine with a load
 
 | Command | Time |
 |---|---|
-| `report` | 0.13 s |
+| `report` | 0.13 s, or [3 s with 200,000 audit entries](1492-seals-are-made-outside-the-ledger.md#times) |
 | `book`, for 2 members | 0.19 s |
 | `book`, for 106 members | 0.38 s |
 

@@ -3,6 +3,7 @@
 //! Like a transfer, an admin operation has an ID that makes it idempotent. Store the ID before
 //! sending the operation, and after an error send the same operation again.
 
+use futures_util::{Stream, StreamExt, stream};
 use model::{
     AdminAction, AdminOp, AdminOpId, AuditEntry, Change, CutoffNumber, CutoffReport, Refusal,
 };
@@ -10,6 +11,8 @@ use service::{AUDIT_PAGE_MAX, Call, Reply};
 use uuid::Uuid;
 
 use crate::{CallError, Client, LedgerChanged, NoAnswer};
+
+const AUDIT_PAGES_IN_FLIGHT: usize = 8;
 
 /// The final answer to a change to an account or a member.
 ///
@@ -106,6 +109,32 @@ impl Client {
     pub async fn audit_log(&self, after: u64) -> Result<Vec<AuditEntry>, AdminError> {
         let accept = |reply| if let Reply::Audit(entries) = reply { Some(entries) } else { None };
         self.call_as_admin(Call::Audit { after, limit: AUDIT_PAGE_MAX }, accept).await
+    }
+
+    /// The whole audit log, oldest first, with at least every entry that was there before this call. Entries
+    /// are numbered without gaps, so several pages are fetched at a time. It ends after an error.
+    pub fn whole_audit_log(&self) -> impl Stream<Item = Result<Vec<AuditEntry>, AdminError>> {
+        const LEN: usize = AUDIT_PAGE_MAX as usize;
+        // A node may cut a page short before the log's end.
+        let full_page = move |number: usize| async move {
+            let mut entries = Vec::new();
+            while entries.len() < LEN
+                && let page = self.audit_log((number * LEN + entries.len()) as u64).await?
+                && !page.is_empty()
+            {
+                entries.extend(page);
+            }
+            entries.truncate(LEN);
+            Ok(entries)
+        };
+        let later = stream::iter(1..).map(full_page).buffered(AUDIT_PAGES_IN_FLIGHT);
+        let pages = Box::pin(stream::once(full_page(0)).chain(later));
+        stream::unfold(Some(pages), |pages| async {
+            let mut pages = pages?;
+            let page: Result<Vec<_>, _> = pages.next().await?;
+            let is_full = page.as_ref().is_ok_and(|it| it.len() == LEN);
+            Some((page, is_full.then_some(pages)))
+        })
     }
 
     async fn call_as_admin<T>(

@@ -10,7 +10,7 @@ const GROUPS: &[(&str, &str)] = &[
     ("Try it out", "demo lab"),
     ("Payments", "connect transfer batch post void return lookup holds declines iso20022"),
     ("Accounts", "balance position statement feed accounts members approvals"),
-    ("The end of the day", "cutoff settlement"),
+    ("The end of the day", "cutoff settlement seal"),
     ("Set up a cluster", "init pack install doctor node witness"),
     ("Watch and inspect", "status console verify audit"),
     ("Maintenance", "drain evict machines certs limits migrate upgrade"),

@@ -3,8 +3,10 @@
 //! Invariant: an ID's derivation never changes. A later release would book every old cut-off again.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 
-use client::{AdminError, Client};
+use client::Client;
+use futures_util::TryStreamExt;
 use model::{AdminOpId, AuditAction, Change, CutoffNumber, MemberId, Refusal, TransferId};
 use sha2::{Digest, Sha256};
 
@@ -58,7 +60,7 @@ pub async fn read(
     members: impl Iterator<Item = MemberId> + Clone,
 ) -> Result<BTreeMap<MemberId, Attempts>, Error> {
     let mut by_first_id = None::<BTreeMap<u128, (MemberId, Attempts)>>;
-    let take = |entry: model::AuditEntry| match entry.action {
+    let mut take = |entry: model::AuditEntry| match entry.action {
         AuditAction::CutOff { id, cutoff: taken } if taken == cutoff => {
             let all = members.clone().map(|member| (member, Attempts::new(id, member)));
             by_first_id = Some(all.map(|it| (it.1.first_id, it)).collect());
@@ -71,20 +73,9 @@ pub async fn read(
         }
         _ => {}
     };
-    for_each_entry(client, take).await?;
-    Ok(by_first_id.ok_or(Error::UnknownCutoff(cutoff))?.into_values().collect())
-}
-
-async fn for_each_entry(
-    client: &Client,
-    mut take: impl FnMut(model::AuditEntry),
-) -> Result<(), AdminError> {
-    let mut after = 0;
-    while let page = client.audit_log(after).await?
-        && let Some(last) = page.last()
-    {
-        after = last.number;
+    let mut pages = pin!(client.whole_audit_log());
+    while let Some(page) = pages.try_next().await? {
         page.into_iter().for_each(&mut take);
     }
-    Ok(())
+    Ok(by_first_id.ok_or(Error::UnknownCutoff(cutoff))?.into_values().collect())
 }

@@ -40,6 +40,7 @@ mod node;
 mod pack;
 mod recover;
 mod restore;
+mod seal;
 mod settlement;
 mod standby;
 mod statement;
@@ -81,6 +82,7 @@ pub enum Command {
     Holds(holds::Args),
     Cutoff(cutoff::Args),
     Settlement(settlement::Args),
+    Seal(seal::Args),
     Members(members::Args),
     Approvals(approvals::Args),
     Audit(audit::Args),
@@ -144,6 +146,7 @@ impl Command {
             Self::Statement(args) => statement::run(args),
             Self::Cutoff(args) => cutoff::run(args),
             Self::Settlement(args) => settlement::run(args),
+            Self::Seal(args) => seal::run(args),
             Self::Members(args) => members::run(args),
             Self::Approvals(args) => approvals::run(args),
             Self::Audit(args) => audit::run(args),

@@ -47,6 +47,7 @@ mod recovery_by_shell;
 mod restrictions;
 mod revocation;
 mod scale;
+mod seals;
 mod sentinel;
 mod settlement;
 mod slow_links;

@@ -20,6 +20,15 @@ fn a_day() -> TestDir {
     for (debit, credit, amount) in [(1, 2, 400), (1, 4, 200), (2, 1, 100)] {
         yes(&dir, &format!("transfer --debit {debit} --credit {credit} --amount {amount}"));
     }
+    // An operator's transfers are audited, so these put the cut-off on the audit log's third page.
+    let rows = (0..2_100).map(|it| format!("{},5,2,1\n", uuid::Uuid::from_u128(1 + it)));
+    fs::write(
+        dir.path().join("declined.csv"),
+        format!("id,debit,credit,amount\n{}", String::from_iter(rows)),
+    )
+    .unwrap();
+    dir.spawn(&in_lab("batch declined.csv")).finish();
+    assert_eq!(yes(&dir, "audit --after 2100 --limit 1")["next"], "2101");
     yes(&dir, "cutoff take");
     dir
 }

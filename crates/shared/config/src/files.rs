@@ -16,7 +16,7 @@ pub(crate) const PUBLIC: u32 = 0o644;
 pub(crate) const SECRET: u32 = 0o600;
 
 /// Decodes UTF-8, or what a byte-order mark announces. Windows saves text with one.
-pub(crate) fn text_of(file: &[u8]) -> Cow<'_, str> {
+pub fn text_of(file: &[u8]) -> Cow<'_, str> {
     encoding_rs::UTF_8.decode(file).0
 }
 
