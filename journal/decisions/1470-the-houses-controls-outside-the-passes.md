@@ -41,3 +41,13 @@ The check reads the list, and only for a member without a certificate in the clu
 
 Every tenth bank has a cap of two of the largest payments, and the others one that no run reaches. The 5% of payments that no account can afford ask for more than either.
 A declined hold needs no post, so a run with caps has a little less to do: compare the steps too, and not only the rate.
+
+## Figures
+
+They are from a debug build on a machine with a load average of 150, so they show only that nothing is grossly wrong. The cost at full rate is not measured here.
+
+| What | Result |
+|---|---|
+| `bench --confirmed --rate 1000 --seconds 12 --accounts 100000`, two runs with new seeds | 1,601 and 1,551 µs of CPU for a payment |
+| The same with `--caps`, in turn with those | 1,614 and 1,673 µs, and no violation. 11,842 and 11,722 debits were judged under a cap, and 45 and 19 declined for it |
+| With 20,000 members: `position`, `members suspend` with its check, and `members list` | 0.06, 0.20 and 0.58 s for the whole command |
