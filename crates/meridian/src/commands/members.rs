@@ -46,7 +46,7 @@ enum Action {
     /// Limit a member's net debit over all its accounts, counting its holds
     ///
     /// A cap may be lower than what is in use. The member then pays nobody until it has headroom again.
-    #[command(after_help = EXAMPLE)]
+    #[command(after_help = EXAMPLE, allow_negative_numbers = true)]
     SetCap {
         /// The greatest net debit, in minor units
         #[arg(long, value_name = "AMOUNT", value_parser = text::cap_amount)]
