@@ -47,7 +47,7 @@ impl Releases {
     /// The nodes that run each release, oldest first. One of which nothing is known counts as running this one.
     pub fn by_age(&self, topology: &Topology) -> Vec<NodeSet> {
         let (known, mut all) = (self.lock(), BTreeMap::<_, NodeSet>::new());
-        for node in topology.nodes().filter(|&it| it != topology.witness()) {
+        for node in topology.nodes() {
             let name = known.get(topology.name(node)).map_or(RELEASE, |it| &it.name);
             let nodes = all.entry(semver::Version::parse(name).ok()).or_default();
             *nodes = nodes.with(node);
@@ -97,5 +97,27 @@ impl Releases {
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Release>> {
         self.by_name.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn releases_are_ordered_by_their_numbers_and_an_unknown_one_counts_as_this_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let [cluster, _] = crate::statements::tests::two_ledgers(dir.path());
+        let (topology, releases) =
+            (crate::setup::initial_topology(&cluster).unwrap(), Releases::default());
+        for (peer, name) in [("a1", "100.0.0"), ("a2", "2.10.0"), ("b1", "2.9.0"), ("b2", "2.9.0")]
+        {
+            releases.note(peer, &Release { name: name.into(), ..Release::own(Rules::NEWEST) });
+        }
+        assert!(releases.take_news() && !releases.take_news());
+        let names =
+            |nodes: NodeSet| Vec::from_iter(nodes.iter().map(|it| topology.name(it))).join(" ");
+        let by_age = Vec::from_iter(releases.by_age(&topology).into_iter().map(names));
+        assert_eq!(by_age, ["b1 b2", "a2", "a3 b3 witness", "a1"]);
     }
 }

@@ -10,6 +10,7 @@
 
 use ledger::{Attribution, Command, Epoch, Partition, PartitionId, Timestamp, Upgrade};
 
+use crate::trial::Trial;
 use crate::{Config, Tuning};
 
 /// Whom the audit log names for a switch that no operator has asked for.
@@ -48,6 +49,7 @@ pub(super) fn commands(
     logged: Epoch,
     time: Option<Timestamp>,
     config: &Config,
+    trial: &Trial,
 ) -> Vec<Command> {
     if ledger.id() != PartitionId::ADMIN || !is_missing(ledger, logged, &config.tuning) {
         return Vec::new();
@@ -55,7 +57,9 @@ pub(super) fn commands(
     let (oldest, newest) = config.tuning.served_rules();
     if logged == Epoch::default() {
         let two_person = config.begins_with_two_person.then_some(Command::BeginWithTwoPerson);
-        let switch = Command::Upgrade(Upgrade::of_new_ledger(newest).into());
+        // An upgrade may begin before a new ledger has had any work.
+        let rules = if trial.is_mixed() { oldest } else { newest };
+        let switch = Command::Upgrade(Upgrade::of_new_ledger(rules).into());
         return [switch].into_iter().chain(two_person).collect();
     }
     // Some machine may not know later rules than the oldest, so those wait for `meridian upgrade`.
