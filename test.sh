@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs every test, or the parts that are named:  ./test.sh [PART...]
 # `./test.sh quick` runs a sample of the Rust tests, for use between edits.
+# `./test.sh compat` builds a second release, and checks that the two work together.
 #
 # It needs the programs that the README names. If one is missing, it says which and runs nothing.
 # It downloads all other tools from the usual package registries into target/tools, so it needs no
@@ -40,6 +41,7 @@ needs_rust() {
   need "OpenSSL (Debian: openssl)" openssl version
   need "xz (Debian: xz-utils)" xz --version
   need "chrt (Debian: util-linux)" chrt --version
+  need "Git (Debian: git)" git --version
   builds=true
 }
 
@@ -70,6 +72,17 @@ test_quick() {
   cargo test --workspace --locked --quiet --test processes -- \
     --exact drills::one_site_serves_alone_when_the_other_is_lost || status=$?
   return $status
+}
+
+needs_compat() {
+  needs_rust
+  need "jq (Debian: jq)" jq --version
+}
+
+prepare_compat() { :; }
+
+test_compat() {
+  testing/compat/compat.sh "$BUILT" "${BUILT%/*}/compat"
 }
 
 needs_python() {
@@ -340,11 +353,11 @@ fi
 
 usage() {
   echo "usage: [PARTS_AT_ONCE=N] ./test.sh [PART...]; the parts: ${PARTS[*]}" >&2
-  echo "rust stands for: ${RUST_PARTS[*]}; quick is a sample of those" >&2
+  echo "rust stands for: ${RUST_PARTS[*]}; quick is a sample of those; compat runs only alone" >&2
   exit 2
 }
 
-[ "$*" != quick ] || PARTS=(quick) PARTS_AT_ONCE=1
+[[ $* != quick && $* != compat ]] || PARTS=("$1") PARTS_AT_ONCE=1
 [[ $PARTS_AT_ONCE =~ ^[1-9][0-9]*$ ]] || usage
 for word; do
   [[ $word != *" "* && " rust ${PARTS[*]} " == *" $word "* ]] || usage

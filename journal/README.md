@@ -275,6 +275,9 @@ These ten decisions explain the system, and are best read in this order.
 - [274 A release is one script, and its package starts nothing](decisions/274-a-release-is-one-script.md)
 - [286 Watching the business](decisions/286-watching-the-business.md)
 - [1001 Old rules only replay, behind one gate in the leaders](decisions/1001-old-rules-only-replay.md)
+- [1510 One version number, in the log and on each disk](decisions/1510-one-version-in-the-log-and-on-each-disk.md)
+- [1511 Machines with a newer release are on trial while two older replicas work](decisions/1511-newer-machines-are-on-trial.md)
+- [1512 Two releases are compared by samples of simulated runs, and by a drill](decisions/1512-what-compat-compares.md)
 
 ### Backup and disaster recovery
 

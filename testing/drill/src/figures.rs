@@ -111,6 +111,8 @@ pub struct Figures {
     #[serde(flatten)]
     pub upgrade: Option<UpgradeFigures>,
     #[serde(flatten)]
+    pub rolling_upgrade: Option<crate::rolling_upgrade::RollingUpgradeFigures>,
+    #[serde(flatten)]
     pub recover: Option<RecoverFigures>,
     #[serde(flatten)]
     pub region: Option<crate::region_loss::RegionFigures>,
@@ -267,6 +269,7 @@ impl Figures {
             growth: None,
             restore: None,
             upgrade: None,
+            rolling_upgrade: None,
             recover: None,
             region: None,
             surge: seen.surge,

@@ -27,6 +27,7 @@ mod removals;
 mod restore;
 mod rolling;
 mod rolling_disaster;
+mod rolling_upgrade;
 mod run;
 mod stalls;
 mod store_down;
@@ -46,6 +47,7 @@ pub use drills::{Drill, DrillOptions};
 pub use figures::Figures;
 pub use payrolls::PayrollFigures;
 pub use recover::Disaster;
+pub use rolling_upgrade::Newer;
 pub use testbed::{Progress, Settings, Testbed, open_accounts};
 
 /// The limit on the slowest transfers under the contract workload.

@@ -339,9 +339,14 @@ pub(crate) fn confirm_blocks(run: &mut Run) -> Result<()> {
 
 /// Runs `meridian` with these arguments, as an operator would, and returns its JSON report.
 pub(crate) fn run_command(run: &mut Run, words: &[&str]) -> Result<Value> {
+    run_program(run, &run.lab()?, words)
+}
+
+/// The same with this lab's program.
+pub(crate) fn run_program(run: &mut Run, lab: &lab::Lab, words: &[&str]) -> Result<Value> {
     let line = format!("meridian {}", words.join(" "));
     run.mark(format!("ran {line}"));
-    let mut command = run.lab()?.operator_command(words);
+    let mut command = lab.operator_command(words);
     let output = thread::scope(|scope| {
         let running = scope.spawn(|| command.arg("--json").stdin(Stdio::null()).output());
         while !running.is_finished() {

@@ -134,6 +134,8 @@ impl Figures {
         rows.extend(self.payrolls.as_ref().map(|payrolls| ("Payrolls", payrolls.to_string())));
         rows.extend(self.cutoffs.as_ref().map(|cutoffs| ("Cut-offs", cutoffs.to_string())));
         rows.extend(self.upgrade.as_ref().map(|upgrade| ("Upgrade", upgrade.to_string())));
+        let steps = self.rolling_upgrade.iter().flat_map(|upgrade| &upgrade.steps);
+        rows.extend(steps.map(|step| ("Step", step.to_string())));
         rows.extend(self.cold.as_ref().map(|cold| ("Cold disks", cold.to_string())));
         rows.extend(self.growth.as_ref().map(|growth| ("Growth", growth.to_string())));
         rows.extend(self.restore.as_ref().map(|restore| ("Backups", restore.to_string())));

@@ -17,6 +17,7 @@
 //! | `schedule`, `triggers`, `scripts` | Faults at random, just after an event, or scripted |
 //! | `recovery` | `meridian recover`, and the several ledgers that a run then has |
 //! | `invariants`, `lifecycle`, `observe` | The checks during a run and at its end |
+//! | `samples` | What a run has sent and stored, for another release to read |
 //! | `run`, `soak`, `failure`, `coverage`, `trace` | Running one seed or many, and reporting |
 
 mod admin_workload;
@@ -43,6 +44,7 @@ mod readers;
 mod recovery;
 mod rng;
 mod run;
+mod samples;
 mod schedule;
 mod scripts;
 mod setup;
@@ -62,6 +64,7 @@ pub use failure::{Failure, Kind};
 pub use nodes::MACHINES_A_SITE_MAX;
 pub use replication::simulation::Rule;
 pub use run::{Outcome, Plan, rule_name};
+pub use samples::read_sample;
 pub use scripts::Script;
 pub use soak::{FailedRun, Summary, cores};
 pub use trace::Detail;

@@ -5,6 +5,7 @@
 
 use std::io::{self, Write};
 use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -94,6 +95,14 @@ struct Args {
     /// Have an operator cap the members and stop their debits, in runs that all have payments
     #[arg(long, conflicts_with = "script")]
     caps: bool,
+    // These two compare one release with another, and have no gain to measure. They are off because a run needs
+    // neither. `./test.sh compat` uses them. See journal/decisions/1512-what-compat-compares.md.
+    /// Stay at the oldest version that this release serves, and save what each run sends and stores in this folder
+    #[arg(long, value_name = "DIR")]
+    write_samples: Option<PathBuf>,
+    /// Run nothing, and check that this release would have sent and stored the same as those samples have
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["seeds", "seed", "script", "write_samples"])]
+    read_samples: Option<PathBuf>,
     /// How many runs to do at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -152,6 +161,11 @@ fn run(args: &Args) -> Report {
         let names: Vec<_> = Script::all().map(|script| script.name).collect();
         return Report::new(&names, names.join("\n"), true);
     }
+    if let Some(folder) = &args.read_samples {
+        return read_samples(folder).unwrap_or_else(|error| {
+            Report::error("could_not_run", &format!("cannot read {}: {error}", folder.display()))
+        });
+    }
     let plan = |script| Plan {
         script,
         production_roles: args.production_roles,
@@ -180,14 +194,29 @@ fn run(args: &Args) -> Report {
             script => vec![plan(script)],
         },
     };
+    let samples = args.write_samples.clone().map(|it| &*Box::leak(it.into_boxed_path()));
     let plans: Vec<_> = plans
         .into_iter()
-        .map(|plan| Plan { removed: args.without, machines: args.machines, ..plan })
+        .map(|plan| Plan { removed: args.without, machines: args.machines, samples, ..plan })
         .collect();
     match args.seed {
         Some(seed) => replay(&plans[0], seed, args.verbose),
         None => soak(&plans, args),
     }
+}
+
+fn read_samples(folder: &Path) -> io::Result<Report> {
+    let (mut samples, mut differences) = (0, Vec::new());
+    for file in folder.read_dir()? {
+        let file = file?.path();
+        let failure = meridian_sim::read_sample(&file)?;
+        differences.extend(failure.map(|it| format!("{}: {}\n", file.display(), it.message)));
+        samples += 1;
+    }
+    let text =
+        format!("{}{} of {samples} samples differ.", differences.concat(), differences.len());
+    let passed = samples > 0 && differences.is_empty();
+    Ok(Report::new(&json!({ "samples": samples, "differences": differences }), text, passed))
 }
 
 fn replay(plan: &Plan, seed: u64, verbose: u8) -> Report {

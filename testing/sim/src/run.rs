@@ -41,6 +41,8 @@ pub struct Plan {
     pub production_roles: bool,
     /// Whether every random run has clients who make payments. Otherwise about a third have.
     pub payments: bool,
+    /// A folder for a sample of each run. The ledger then stays at the oldest version that this release serves.
+    pub samples: Option<&'static std::path::Path>,
     /// Whether an operator caps the members of a random run, and stops their debits. It then has payments too.
     pub caps: bool,
 }
@@ -80,6 +82,10 @@ impl Plan {
         setup.tuning.replication.unwitnessed_commits = self.unwitnessed
             || !self.wide_quorums && self.script.is_some_and(Script::needs_unwitnessed_commits);
         let mut world = World::new(setup, seed, &mut trace);
+        if self.samples.is_some() {
+            world.trace.messages = Some(Default::default());
+            world.run_an_earlier_release(ledger::Rules::OLDEST_SERVED);
+        }
         say!(world, Events, "{:?}", world.setup);
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
             match self.script {
@@ -127,6 +133,10 @@ impl Plan {
                 }
             }
             world.end();
+            if let Some(folder) = self.samples {
+                let name = self.script.map_or("random", |script| script.name);
+                world.write_sample(&folder.join(format!("{name}-{seed}")));
+            }
         }));
         let simulated = world.now;
         let breach = world.first_breach().map(|message| Failure {

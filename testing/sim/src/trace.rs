@@ -28,6 +28,8 @@ pub struct Trace {
     pub detail: Detail,
     pub lines: Vec<String>,
     pub coverage: Coverage,
+    /// They are kept only if the run writes a sample.
+    pub messages: Option<crate::samples::Messages>,
 }
 
 thread_local! {

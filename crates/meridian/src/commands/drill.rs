@@ -64,12 +64,18 @@ pub struct Args {
         conflicts_with = "cluster"
     )]
     older: Option<PathBuf>,
+    /// The `meridian` program of the next release, to which the `rolling-upgrade` drill upgrades
+    #[arg(long, value_name = "PROGRAM", required_if_eq("name", "rolling-upgrade"))]
+    #[arg(conflicts_with = "cluster")]
+    newer: Option<PathBuf>,
     #[command(flatten)]
     run: Run,
 }
 
 pub fn run(
-    Args { name, site, behind, highest, holds, cut_seconds, disaster, older, mut run, .. }: Args,
+    Args {
+        name, site, behind, highest, holds, cut_seconds, disaster, older, newer, mut run, ..
+    }: Args,
 ) -> anyhow::Result<Report> {
     anyhow::ensure!(
         older.is_none() || name == Some(Drill::Upgrade),
@@ -79,12 +85,26 @@ pub fn run(
         cut_seconds.is_none() || name == Some(Drill::RollingDisaster),
         "only `rolling-disaster` takes --cut-seconds"
     );
+    anyhow::ensure!(
+        newer.is_none() || name == Some(Drill::RollingUpgrade),
+        "only `rolling-upgrade` takes --newer"
+    );
+    let newer = newer.as_deref().map(drill::Newer::of).transpose()?;
+    let newer = newer.as_ref();
     (run.older, run.drill) = (older, name);
     match name {
         Some(drill) => run.perform(drill.needs_lab(), |testbed| {
             drill.run(
                 testbed,
-                DrillOptions { site, behind, highest, holds, cut_for: cut_seconds, disaster },
+                DrillOptions {
+                    site,
+                    behind,
+                    highest,
+                    holds,
+                    cut_for: cut_seconds,
+                    disaster,
+                    newer,
+                },
             )
         }),
         None => Ok(list()),

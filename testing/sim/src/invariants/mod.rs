@@ -45,7 +45,7 @@ use replication::{LogId, NodeId, Topology};
 
 pub use self::logs::{NodeView, group, voters};
 pub use self::order::Predecessors;
-pub use self::reference::Reference;
+pub use self::reference::{Reference, execute};
 use crate::coverage::Seen;
 use crate::disk::{CheckpointFile, bytes_of};
 use crate::failure::{check, fail};
