@@ -194,7 +194,9 @@ pub fn body(path: &str) -> Value {
         "/v1/upgrade" => json!({ "rules": 255 }),
         "/v1/backup/cuts" | "/v1/backup/finished" => json!({ "tag": "1" }),
         "/v1/standby/cuts" => json!({}),
-        "/v1/standby/reports" => json!({ "standby": ID, "machine": "a1", "neighbours": [] }),
+        "/v1/standby/reports" => {
+            json!({ "standby": ID, "machine": "a1", "neighbours": [], "newest_rules": 9 })
+        }
         "/v1/machines" => json!({ "action": "remove", "name": "a3", "since": 0 }),
         "/v1/policy" => json!({ "limits": { "8": { "reads_per_s": 1 } } }),
         _ => panic!("{path} needs an example"),
