@@ -78,6 +78,11 @@ struct Day {
 
 impl Day {
     async fn read(&self, client: &Client) -> Result<Settlement> {
+        // A member is shown only its own part of a cut-off, which would seem not to add up.
+        anyhow::ensure!(
+            self.client.member().is_none(),
+            "only an operator settles; leave out --member. `book` chooses members with --only"
+        );
         let directory = Directory::load(&self.directory)?;
         let account_of = |member| {
             let (agent, account) = directory.settlement_account(member)?;

@@ -61,6 +61,7 @@ fn each_net_is_booked_once_despite_rivals_a_kill_a_refusal_and_an_edited_directo
 
     dir.refuse(&in_lab("settlement book 2 --directory banks.csv"), "there is no cut-off 2");
     dir.refuse(&in_lab(&format!("{BOOK} --except 77")), "has no member 77");
+    dir.refuse(&in_lab(&format!("{BOOK} --member 7")), "leave out --member");
     for (row, cause) in
         [("7,A,DE01,1", "no settlement account for member 7"), ("7,A,,5", "account 5")]
     {
