@@ -1078,6 +1078,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-931](bugs/security-931-a-node-that-is-behind-takes-the-rule-for-off.md) | A node that is behind takes the two-person rule for off | Open |
 | [security-912](bugs/security-912-a-revocation-relied-on-a-cut-off-site.md) | A revocation relied on a site that could not reach the witness | Partly fixed |
 | [security-965](bugs/security-965-a-site-that-is-behind-demands-a-second-operator.md) | At a site that was catching up, a large revocation needs a second operator even without the rule | Open |
+| [security-1631](bugs/security-1631-an-earlier-ca-pem-brought-a-retired-root-back.md) | An earlier `ca.pem` brought a retired root back | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |

@@ -133,6 +133,10 @@ impl Roots {
         self.0.iter().map(|root| root.name).collect()
     }
 
+    pub(crate) fn oldest(&self) -> RootName {
+        self.0[0].name
+    }
+
     pub fn newest(&self) -> RootName {
         self.0.last().expect("there is a root").name
     }

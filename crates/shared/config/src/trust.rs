@@ -3,8 +3,8 @@
 //! The file is checked at each handshake, so a root is added or retired just by replacing it. The roots are
 //! not in the policy, since the thief of a node's key could then add one.
 //!
-//! Invariant: the roots in use are never replaced by a file that is half copied, is another cluster's, or
-//! lacks the newest of them.
+//! Invariant: the roots in use are never replaced by a file that is half copied, is another cluster's,
+//! lacks the newest of them, or has one that was retired.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -103,6 +103,10 @@ impl Trust {
         }
         if roots.newest() < latest.roots.newest() {
             let why = format!("it is an earlier copy, without root {}", latest.roots.newest());
+            return Err(why).of_file("trust", &self.file);
+        }
+        if roots.oldest() < latest.roots.oldest() {
+            let why = format!("it is an earlier copy, with the retired root {}", roots.oldest());
             return Err(why).of_file("trust", &self.file);
         }
         if roots != latest.roots {

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use meridian_config::{
     Certificate, Cluster, Credentials, Error, Identity, Loss, NodePlan, PeerClock, Predecessor,
-    Site,
+    Site, Trust,
 };
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
@@ -627,14 +627,17 @@ fn running_programs_follow_ca_pem_unless_it_is_damaged_earlier_or_another_cluste
     cluster.switch_root().unwrap();
     let holders = [Identity::Member(7.try_into().unwrap()), Identity::Node("a1".into())];
     cluster.issue(&holders.into(), None).unwrap();
+    let (both, trust) = (fs::read(&cluster.ca).unwrap(), Trust::load(&cluster.ca).unwrap());
     cluster.retire_roots().unwrap();
+    assert_eq!(trust.roots().names(), [root]);
     assert_eq!(root_seen(), Some(root));
     assert_eq!(fs::read(cluster.ca.with_extension("retired.pem")).unwrap(), first);
     assert!(cluster.key_of_root(Default::default()).exists());
 
     let (last, foreign) = (fs::read(&cluster.ca).unwrap(), fs::read(&other.ca).unwrap());
-    for wrong in [&last[..300], b"", &first, &foreign, &[&last[..], &foreign].concat()] {
+    for wrong in [&last[..300], b"", &first, &both, &foreign, &[&last[..], &foreign].concat()] {
         fs::write(&cluster.ca, wrong).unwrap();
+        assert_eq!(trust.roots().names(), [root]);
         assert_eq!(root_seen(), Some(root));
     }
 }
