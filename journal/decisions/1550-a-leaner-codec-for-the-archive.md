@@ -50,8 +50,8 @@ The comparison caught every case. `a_block_is_packed_whichever_of_its_accounts_s
 
 | Change | Gain |
 |---|---|
-| The scrub checks a packed block's CRC, and the record that lies across each edge. It reads every record of a block that was stored as it is, and everywhere while any damage is noted | [1551](1551-fewer-epochs-at-the-contracts-rate.md#the-runs) has the runs |
-| The appender works every 25 ms and not every 10, and joins a partition's batches | Likewise |
+| The scrub checks a packed block's CRC, and the record that lies across each edge. It reads every record of a block that was stored as it is, and everywhere while any damage is noted | Most of its 3.4 µs. It was not measured by itself |
+| The appender works every 25 ms and not every 10, and joins a partition's batches | About 1 µs (calculated) |
 | A lookup keeps the segment open between its prefetch and its read | 32.1 → 24.0 µs for an old retry, in a debug build on a busy machine |
 
 In that build a cached record took 2.3 times as long from a packed file as from a plain one, and an old retry 2.8 times. In 1300 those were 3.9 and 5.1.

@@ -23,11 +23,9 @@ Under confirmed payments no function had over 7% of the passes. Checking the ent
 A leader already waited twice its interval while no log had eight commands. It now does so until one has 32. At 40,000 transfers a second the busiest log gets twelve in a millisecond,
 so epochs come about 2.4 ms apart in place of 1.2 to 1.5 (calculated). Rates below 10,000 and above 100,000 a second are paced as before, and so are a lone site and partitions on several machines.
 
-**This buys CPU with latency.** The number was chosen by calculation and measured afterwards, because the run that was to compare 8, 16, 32 and 64 never got past its build.
+**This buys CPU with latency.** The number was chosen by calculation, because the run that was to compare 8, 16, 32 and 64 never got past its build.
 
-## The runs
-
-They have not been made.
+By the same calculation it saves about 40 µs, and adds about half a millisecond to the median. Only a later report of the whole node can confirm that.
 
 ## What was not tried
 
