@@ -157,6 +157,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1120 Only a store's own word makes an object missing or rotten](decisions/1120-only-a-stores-own-word-counts.md)
 - [1320 A checkpoint is due by the time that a restart would replay](decisions/1320-a-checkpoint-is-due-by-replay-time.md)
 - [1321 A replica that is far behind copies, although the log reaches it](decisions/1321-a-site-that-is-far-behind-copies.md)
+- [1570 One machine keeps the link busy while its site catches up](decisions/1570-one-machine-keeps-the-link-busy.md)
 - [1322 Learners write every 20 ms unless a neighbour stalls](decisions/1322-lazier-learners-and-kept-segments.md)
 
 ### Threads and latency
@@ -297,6 +298,7 @@ These ten decisions explain the system, and are best read in this order.
 - [345 Without the witness, a recovery waits until the senders say which requests to execute](decisions/345-the-senders-decide-what-a-recovery-cannot.md)
 - [346 A ledger that follows a loss withdraws the permissions that a lost act could have ended](decisions/346-a-loss-withdraws-permissions.md)
 - [400 A request in doubt gets the outcome that its sender was told, or none](decisions/400-no-outcome-contradicts-an-answer.md)
+- [1571 `verify` reads an archive once, too](decisions/1571-verify-reads-once.md)
 - [1301 A backup's proof reads it once, and sorts clues on the disk](decisions/1301-a-backup-is-checked-in-one-reading.md)
 - [1140 A standby follows the stable archive, and checks it](decisions/1140-a-standby-follows-the-stable-archive.md)
 - [1141 A promotion prepares every machine, and then converts them](decisions/1141-a-promotion-prepares-and-then-converts.md)
@@ -425,6 +427,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1380 Trying to break the packed archive, the new index and catching up by copying](reports/1380-breaking-the-packed-archive-and-copying.md)
 - [1390 Trying to break the gateway's stage, pushed feeds and ordered holds](reports/1390-breaking-the-third-stage-and-pushed-feeds.md)
 - [1400 A second reading of the tests and the manual, after the third stage and the packed archive](reports/1400-a-second-reading-after-the-third-stage-and-packing.md)
+- [1572 A search for memory that does not level off](reports/1572-a-search-for-memory-that-grows.md)
 - [1170 A check of the handover](reports/1170-a-check-of-the-handover.md)
 
 ## Experiments
@@ -434,7 +437,7 @@ These patches are not part of the product.
 - [Holding back only the execution of a lone site's entries](experiments/hold-only-execution/README.md)
 - [Probes of the bytes written, a rejoin and a restart](experiments/bytes-and-restarts/README.md)
 - [What caps cost](experiments/cap-cost/README.md)
-- [No flood of entries in a stall](experiments/no-flood-in-a-stall/README.md)
+- [Probes of a rejoin](experiments/rejoin-probes/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
 - [What ISO 20022 gateways add to a payment's time](experiments/iso20022-times/README.md)
 - [What execution costs](experiments/execution-cost/README.md)

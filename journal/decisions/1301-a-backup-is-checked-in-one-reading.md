@@ -26,4 +26,4 @@ If the temporary file fails, the old search runs, and the progress line says why
 
 **These are calculated.** No backup of over 17 GB was timed. Every proof in the ledger's scenarios is now also made by way of clues, and must give the same evidence after one reading.
 
-`meridian verify` still rereads. A node whose history is in object storage has no room for the clues, and it has no deadline.
+`meridian verify` [has since done the same](1571-verify-reads-once.md), where both are timed.

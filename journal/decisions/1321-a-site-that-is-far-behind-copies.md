@@ -59,7 +59,7 @@ The site's other two replicas copy each partition from the first, one partition 
 Of the 19 GB, the ID index wrote 5.8, before its entries were packed. The copied archive was 5.1, the logs 3.7, the checkpoints 1.7, blank segments 1.6 and the live archive 1.5.
 
 The first partition's copy ended after 30 s, and each later one took about 7, with a p99 of 23 to 30 ms towards the end. At first commits stalled for up to 945 ms. A stall makes the leader send the whole log unthrottled,
-and a replica replays that before it copies. The logs wrote about 1.4 GB more than the live load explains (calculated), which fits. [A patch](../experiments/no-flood-in-a-stall/README.md) waits to be tried.
+and a replica replays that before it copies. The logs wrote about 1.4 GB more than the live load explains (calculated), which fits. [1570](1570-one-machine-keeps-the-link-busy.md) has ended that.
 
 Under confirmed payments, two small rejoins reached normal service. One copied, and ran out of time before its history was checked. The other lacked less than 96 MiB, replayed for 26 s, and had no violation.
 Twenty-four million payments are 5.8 GB of packed archive, or 77 s of the link's budget (calculated), so 45 s is out of reach for them.
