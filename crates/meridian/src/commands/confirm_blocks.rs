@@ -24,7 +24,7 @@ pub struct Args {
     /// As an operator, confirm every restriction of this member, which lets it pay at once
     #[arg(value_name = "MEMBER", value_parser = text::member, conflicts_with_all = ["operators", "all"])]
     of: Option<MemberId>,
-    /// Confirm the operators' blocks, suspensions and limits. No member's own word counts before this
+    /// Confirm the operators' blocks, suspensions, stops of debits, limits and caps. No member's own word counts before this
     #[arg(long, conflicts_with_all = ["all", "member"])]
     operators: bool,
     /// Confirm every restriction of every member, which ends the pause
@@ -63,13 +63,17 @@ pub fn run(Args { of, operators, all, ledger, client: args }: Args) -> Result<Re
     })
 }
 
+/// What operators must repeat after a loss.
+const RESTRICTIONS: &str =
+    "blocks, closings, suspensions, stops of debits, and lower limits and caps";
+
 /// The lines that the status gets under `waiting_for`.
 pub fn awaited(Unconfirmed { operators, members }: &Unconfirmed, ledger: Uuid) -> Vec<String> {
     let command = |whose| format!("`meridian members confirm-blocks {whose} --ledger {ledger}`");
     let mut lines = Vec::new();
     if *operators {
         lines.push(format!(
-            "an operator to repeat the blocks, suspensions and lower limits that a loss may have undone, and \
+            "an operator to repeat the {RESTRICTIONS} that a loss may have undone, and \
              then to run {}. Payments are paused until then",
             command("--operators")
         ));
@@ -89,8 +93,9 @@ pub fn awaited(Unconfirmed { operators, members }: &Unconfirmed, ledger: Uuid) -
 pub fn after_loss(ledger: Uuid) -> String {
     format!(
         "
-PAYMENTS ARE PAUSED, because blocks may be lost. Once the ledger serves, repeat your own blocks, suspensions and
-lower limits, and run `meridian members confirm-blocks --operators --ledger {ledger}`.
+PAYMENTS ARE PAUSED, because blocks may be lost. Once the ledger serves, repeat your own
+{RESTRICTIONS}, and run
+`meridian members confirm-blocks --operators --ledger {ledger}`.
 Each member then pays as soon as it has confirmed its own. With --all instead, you confirm for every member.
 Open proposals need their approval again. Members can open no accounts until you set their quotas again, so that
 none takes the number of another's lost account. Check the two-person rule with `meridian approvals list`."
