@@ -383,6 +383,7 @@ These ten decisions explain the system, and are best read in this order.
 - [316 The package, the deployment guide and the old client](reports/316-the-package-the-guide-and-the-old-client.md)
 - [330 The last check of the promises](reports/330-the-last-check-of-the-promises.md)
 - [1160 Breaking the standby, proved losses and restrictions](reports/1160-breaking-the-standby-and-proved-losses.md)
+- [1612 A whole day from the manual, and the cap under faults](reports/1612-a-day-and-the-cap-from-outside.md)
 
 ### Simulator runs
 
@@ -438,6 +439,7 @@ These patches are not part of the product.
 - [Probes of the bytes written, a rejoin and a restart](experiments/bytes-and-restarts/README.md)
 - [What caps cost](experiments/cap-cost/README.md)
 - [Probes of a rejoin](experiments/rejoin-probes/README.md)
+- [No flood of entries in a stall](experiments/no-flood-in-a-stall/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
 - [What ISO 20022 gateways add to a payment's time](experiments/iso20022-times/README.md)
 - [What execution costs](experiments/execution-cost/README.md)
@@ -873,6 +875,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [operations-952](bugs/operations-952-the-status-hides-the-witnesss-full-disk.md) | The status does not show that the witness's disk is full | Fixed |
 | [operations-955](bugs/operations-955-a-lab-looked-for-its-stores-elsewhere.md) | `lab restore` announced a loss of unknown age beside sound object stores | Fixed |
 | [operations-1171](bugs/operations-1171-recover-trusted-an-old-witness.md) | `recover` trusted a witness that the survivors showed to be old | Narrowed |
+| [operations-1611](bugs/operations-1611-the-list-after-a-loss-lacked-stops-and-caps.md) | After a loss, the commands did not say to repeat stops of debits and caps | Fixed |
+| [operations-1613](bugs/operations-1613-a-members-settlement-did-not-add-up.md) | `settlement` told a member that the books do not add up | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
