@@ -439,7 +439,6 @@ These patches are not part of the product.
 - [Probes of the bytes written, a rejoin and a restart](experiments/bytes-and-restarts/README.md)
 - [What caps cost](experiments/cap-cost/README.md)
 - [Probes of a rejoin](experiments/rejoin-probes/README.md)
-- [No flood of entries in a stall](experiments/no-flood-in-a-stall/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
 - [What ISO 20022 gateways add to a payment's time](experiments/iso20022-times/README.md)
 - [What execution costs](experiments/execution-cost/README.md)
