@@ -24,5 +24,6 @@ mod salvage;
 mod tears;
 mod unknown_formats;
 mod unreadable;
+mod verifying;
 mod wire;
 mod witness;
