@@ -19,3 +19,4 @@ The allocator returns nothing to the system, so a node's memory shows the most t
 | 1,500 a second, in rounds of 150 s that each read every feed from its start | 489, 621, 1,076, 1,124, 1,301, 1,321, 1,322, 1,323. Four of the last five rounds sent no payments, because that reading timed out |
 
 So neither run shows a plateau under load. The second was the script's first version, which now sends one unbroken load.
+In the first, the archive, the log, the checkpoints and the open files (270 to 357) were still growing too, and no record had yet left for a store. Its checks of the answers found nothing.
