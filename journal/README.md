@@ -186,6 +186,7 @@ These ten decisions explain the system, and are best read in this order.
 - [287 Steps of payments are encoded faster, to the same bytes](decisions/287-cheaper-steps-of-payments.md)
 - [292 Huge pages, and smaller savings in execution](decisions/292-huge-pages.md)
 - [312 What held twelve machines back](decisions/312-what-held-twelve-machines-back.md)
+- [1530 Confirmed payments need CPU to spare for the surge](decisions/1530-leave-cpu-for-the-surge.md)
 
 ### Overload and fairness
 
@@ -367,6 +368,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1143 The standby at full size](reports/1143-the-standby-at-full-size.md)
 - [1201 Where the time went, before the node's redesign](reports/1201-where-the-time-went.md)
 - [1203 The redesigned node at full size, beside `aa855f65`](reports/1203-the-redesigned-node-at-full-size.md)
+- [1533 Confirmed payments at full size, with more CPU to spare](reports/1533-confirmed-payments-with-slack.md)
 
 ### Independent audits
 
@@ -731,6 +733,8 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [liveness-1361](bugs/liveness-1361-sidelining-put-off-an-eviction.md) | Sidelining put off the eviction of a site whose every disk was slow | Fixed |
 | [liveness-1362](bugs/liveness-1362-an-iso-20022-inbox-falls-behind.md) | An ISO 20022 inbox can fall behind under repeated faults | Open |
 | [liveness-1363](bugs/liveness-1363-a-lone-site-logs-more-than-it-needs.md) | A lone site with little load logs more than it needs | Fixed |
+| [liveness-1531](bugs/liveness-1531-a-lone-site-ran-too-few-calls.md) | A lone site ran too few calls at a time | Fixed |
+| [liveness-1532](bugs/liveness-1532-a-live-feed-stayed-with-a-former-replica.md) | A live feed could stay with a replica that no longer answered | Fixed |
 | [storage-1364](bugs/storage-1364-a-checkpoint-without-its-receipt.md) | A replica that was moving away took a checkpoint without its receipt | The check was wrong |
 | [liveness-1365](bugs/liveness-1365-commands-past-the-bound-on-unstable-epochs.md) | Commands were logged past the bound on unstable epochs | Fixed |
 | [ledger-1366](bugs/ledger-1366-a-settlement-time-before-its-transfer.md) | A settlement time was 45 ms before its transfer was sent | Fixed |

@@ -33,7 +33,7 @@ mostly moved, and has not gone. At 2,000 transfers a second p50 was 5.6 ms befor
 | Barriers in the gateway | Not built. Each read would make two more hops. They stay in execution, which sends a barrier after the read has reached it, and so after it reached the node |
 | **Execution's thread gives the gateway its turns between lookups, while it shares the event loop's** | Chosen, for chains, returns and twelve machines. With twelve at 2,000 a second, the API's threads took 0.38 cores before the stage, 0.52 with it, and 0.47 with this. p50 was 20.6, 18.4 and 18.9 ms, which is noise on ten cores |
 | A timer in the gateway | Not built. Execution's ticks ride along with the responses, and wake an idle gateway 20 times a second. At 2,000 transfers a second, all nodes slept 17,900 times a second, and 20,300 before this and other changes |
-| A thread of its own for a busy gateway | [Written, and not measured](../experiments/gateway-thread/README.md) |
+| A thread of its own for a busy gateway | [Written, and later found to gain nothing](../experiments/gateway-thread/README.md) |
 
 ## What relied on one thread
 

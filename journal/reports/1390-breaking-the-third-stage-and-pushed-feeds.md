@@ -50,6 +50,6 @@ One run of the first script failed by its own mistake: it expected an `outcome` 
 
 `FeedNews::Followed` reaches the gateway by way of execution's local messages, and `NearestChanged` directly. If one poll makes both, the tail is cleared first and then takes the follower, although another replica now answers.
 That feed would lag with this node's replica, and would lack that partition's new items if the replica then moved away, until its follower changed nodes. No cursor would be wrong.
-The gateway could rule it out by reading a tail only while its view has `is_local` for the partition.
+The gateway could rule it out by reading a tail only while its view has `is_local` for the partition. It now does: [liveness-1532](../bugs/liveness-1532-a-live-feed-stayed-with-a-former-replica.md).
 
 The status names a standby's silent machine as `a2`, which is also the name of one of the ledger's.
