@@ -58,6 +58,9 @@ In that build a cached record took 2.3 times as long from a packed file as from 
 
 The scrub no longer notices an intact record of an unknown format in an intact block. Only a later release could have packed one, and any reader of it still stops the node.
 
+In [the runs on an idle machine](1551-fewer-epochs-at-the-contracts-rate.md#the-runs) the appenders, with the kernel's share, took 9.3 µs for a transfer and 25 for a payment, and the scrub under 1.
+In 1203 the appenders had taken about 42 for a payment.
+
 ## What was not done
 
 | Option | Why not |

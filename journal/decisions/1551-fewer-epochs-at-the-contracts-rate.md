@@ -25,7 +25,18 @@ so epochs come about 2.4 ms apart in place of 1.2 to 1.5 (calculated). Rates bel
 
 **This buys CPU with latency.** The number was chosen by calculation, because the run that was to compare 8, 16, 32 and 64 never got past its build.
 
-By the same calculation it saves about 40 µs, and adds about half a millisecond to the median. Only a later report of the whole node can confirm that.
+## The runs
+
+One run each, on an idle 32-core EPYC, at `cb82e5ec` with a switch for the number. **We had calculated a gain of 40 µs. It is 24, and the target of 140 is still missed.**
+
+| Rate, accounts, seconds | Waits for | CPU, µs | p50, p99, p99.9, ms | Bytes written |
+|---|---|---|---|---|
+| 40,000, 3 million, 12 | 8 | 179.9 | 6.0, 8.8, 10.9 | 3,018 |
+| | **32** | 155.8 | 6.5, 9.0, 10.2 | 2,682 |
+| 40,000, 30 million, 40 | **32** | 152.7 | 6.2, 8.7, 10.3 | 1,815 |
+| 250,000, 3 million, 10 | **32** | 57.5 | 13.2, 22.7, 28.7 | 1,784 |
+
+With 8 a transfer costs what it did in [1203](../reports/1203-the-redesigned-node-at-full-size.md), which had 30 million accounts and longer runs. So the gains of 1550 do not show in the total, and we do not know why.
 
 ## What was not tried
 
