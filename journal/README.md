@@ -249,6 +249,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1082 A leader probes the other site only for a step that is nearly due](decisions/1082-probe-only-for-a-step-that-is-nearly-due.md)
 - [720 One operator revokes only a node that the ledger can spare](decisions/720-one-operator-revokes-only-a-spare-node.md)
 - [1590 The authority's root is replaced through `ca.pem`, in three steps](decisions/1590-replacing-the-root.md)
+- [1591 The two-person rule travels in the policy, with the epoch at which a replica showed it](decisions/1591-the-rule-travels-in-the-policy.md)
 - [721 The policy carries recent acts](decisions/721-the-policy-carries-recent-acts.md)
 - [740 After a loss, an unknown ID needs the user's word](decisions/740-after-a-loss-an-unknown-id-needs-the-users-word.md)
 - [1121 A row with two readings is refused](decisions/1121-a-row-with-two-readings-is-refused.md)
@@ -1087,10 +1088,10 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-892](bugs/security-892-a-new-default-races-a-limit.md) | A new default rate limit can race one operator's limit | Fixed |
 | [security-893](bugs/security-893-one-operator-replaces-an-absent-machine.md) | One operator can replace a briefly absent machine for good | Open |
 | [security-910](bugs/security-910-a-replacement-left-the-old-machine-in.md) | A replacement could succeed and leave the old machine in | Fixed |
-| [security-911](bugs/security-911-a-restarted-node-took-the-rule-for-off.md) | A node that had just restarted took the two-person rule for off | Partly fixed |
-| [security-931](bugs/security-931-a-node-that-is-behind-takes-the-rule-for-off.md) | A node that is behind takes the two-person rule for off | Open |
+| [security-911](bugs/security-911-a-restarted-node-took-the-rule-for-off.md) | A node that had just restarted took the two-person rule for off | Fixed |
+| [security-931](bugs/security-931-a-node-that-is-behind-takes-the-rule-for-off.md) | A node that is behind takes the two-person rule for off | Fixed |
 | [security-912](bugs/security-912-a-revocation-relied-on-a-cut-off-site.md) | A revocation relied on a site that could not reach the witness | Partly fixed |
-| [security-965](bugs/security-965-a-site-that-is-behind-demands-a-second-operator.md) | At a site that was catching up, a large revocation needs a second operator even without the rule | Open |
+| [security-965](bugs/security-965-a-site-that-is-behind-demands-a-second-operator.md) | At a site that was catching up, a large revocation needs a second operator even without the rule | Fixed |
 | [security-1631](bugs/security-1631-an-earlier-ca-pem-brought-a-retired-root-back.md) | An earlier `ca.pem` brought a retired root back | Fixed |
 | [security-1651](bugs/security-1651-the-standbys-earlier-certificate-stays-valid.md) | The command that ends the standby's rotation fails | Open |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |

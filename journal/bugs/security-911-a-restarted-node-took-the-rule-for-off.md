@@ -1,6 +1,6 @@
 # security-911: A node that had just restarted took the two-person rule for off
 
-**Status:** Partly fixed. `4702c5b8` has it.
+**Status:** Fixed. `4702c5b8` has it, and `aa855f65` a part.
 
 **Found by:** A model acting as a tester, on real processes.
 
@@ -8,16 +8,16 @@
 
 **Cause.** A node reads the rule from its own replicas. It acts for operators once it hears a leader, while those still replay or catch up, and may show a time before the switch.
 
-**Fix.** Until its replicas have caught up once (`server/src/first_catch_up.rs`), a node asks the ledger, as one without a replica does. With no answer within 500 ms, it assumes that the rule is on.
+**The first fix.** Until its replicas have caught up once (`server/src/first_catch_up.rs`), a node asks the ledger, as one without a replica does. With no answer within 500 ms, it assumes that the rule is on.
 After that it believes its replicas again, so that with the rule off one operator can still revoke keys in an outage.
 
-**What remains.** A replica counts as caught up without the last moment's entries, so the test waits 2 s. A quicker restart is part of [security-931](security-931-a-node-that-is-behind-takes-the-rule-for-off.md).
+**What remained.** A replica counts as caught up without the last moment's entries, so the test waits 2 s. A quicker restart is part of [security-931](security-931-a-node-that-is-behind-takes-the-rule-for-off.md).
 
 After all nodes have restarted, one can also count as caught up amid its replay. A testing model showed that on 3 of 3 clusters with one partition, and 150,000 transfers before the switch.
 By reading, a new leader measures the replicas against its commit index, which is then far behind the end of its log.
 No fix was built. A node could wait until it has executed an entry of the present term, which the core does not yet report, or until a read through the ledger has succeeded.
 
-**Tests.** `a_node_that_was_down_when_the_rule_was_turned_on_demands_a_second_operator_as_it_starts`, on real processes.
-`nodes_demand_a_second_operator_as_they_start_after_a_power_loss` is expected to fail. It races the replay, so it is among the long tests, which CI leaves out.
+**The second fix** closes both. [Decision 1591](../decisions/1591-the-rule-travels-in-the-policy.md): the policy has the rule with its epoch, so what a replay shows of the past no longer counts.
 
-**Cost.** With the rule off, such a node may answer 409 `second_operator_required` to a large revocation or a lower limit. The commands ask every node, so that matters only [if none has caught up](security-965-a-site-that-is-behind-demands-a-second-operator.md).
+**Tests.** `a_node_that_was_down_when_the_rule_was_turned_on_demands_a_second_operator_as_it_starts`, which no longer waits 2 s, and
+`nodes_demand_a_second_operator_as_they_start_after_a_power_loss`, on real processes.

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use client::{AccountsFile, Proposal, Proposals};
+use config::{Cluster, Node};
 use ledger::{Change, ProposalNumber};
 use serde_json::json;
 use service::Role;
@@ -12,6 +14,7 @@ use service::Role;
 use crate::admin_op::AdminOpArgs;
 use crate::arguments::ClientArgs;
 use crate::decided_in::DecidedIn;
+use crate::policy::Answers;
 use crate::proposing::{ProposeArgs, acts_of, describe, report};
 use crate::report::{Report, remark};
 use crate::runtime::block_on;
@@ -145,7 +148,27 @@ fn switch(operation: AdminOpArgs, is_on: bool) -> Result<Report> {
     {
         remark(format!("warning: a restore from this host will not know of this: {error}"));
     }
+    if report.is_yes() {
+        await_every_node(&cluster, is_on)?;
+    }
     Ok(report)
+}
+
+/// Revocations and limits go by the policy's word on the rule, which spreads as a revocation does.
+fn await_every_node(cluster: &Cluster, is_on: bool) -> Result<()> {
+    let began = Instant::now();
+    while began.elapsed() < config::REVOCATION_SPREADS_WITHIN {
+        let heard = Answers::gather_any(cluster, None)?.heard;
+        let knows = |node: &Node| {
+            let answer = heard.iter().find(|(name, _)| *name == node.name);
+            answer.is_some_and(|(_, it)| it.policy.two_person_rule_of(cluster.id) == Some(is_on))
+        };
+        if cluster.data_nodes().all(knows) {
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    Ok(())
 }
 
 fn with(

@@ -1039,8 +1039,6 @@ fn a_node_that_was_down_when_the_rule_was_turned_on_demands_a_second_operator_as
     let revoke = json!({ "revoke": others }).to_string();
     house.lab(&["stop b3"]);
     house.yes("approvals on --timeout 60");
-    // A replica counts as caught up although it lacks the last moment's entries.
-    std::thread::sleep(Duration::from_secs(2));
     let starting = house.0.spawn("lab start b3 --dir .");
     let mut status = 0;
     until(|| {
@@ -1050,6 +1048,78 @@ fn a_node_that_was_down_when_the_rule_was_turned_on_demands_a_second_operator_as
     });
     starting.finish();
     assert_eq!(status, 409);
+}
+
+fn fill_the_log(house: &House, thousands: u32) {
+    let (cluster, member) = (house.0.cluster(), Caller::Member(7.try_into().unwrap()));
+    let transfer = |it| json!({ "id": id(it), "debit": "1", "credit": "2", "amount": "1" });
+    for batch in 0..thousands {
+        let numbers = (1..=1000).map(|it| batch * 1000 + it);
+        let body = json!({ "transfers": Vec::from_iter(numbers.map(transfer)) });
+        let answer = https(&cluster, member, "a1", "POST /v1/transfers/batch", &body).unwrap();
+        assert_eq!(answer.0, 200, "{answer:?}");
+    }
+}
+
+/// See journal/bugs/security-911-a-restarted-node-took-the-rule-for-off.md. The request must arrive
+/// while the node replays the transfers from before the rule.
+#[test]
+fn nodes_demand_a_second_operator_as_they_start_after_a_power_loss() {
+    let house = House::start_with("--partitions 1");
+    fill_the_log(&house, 150);
+    house.yes("approvals on --timeout 60");
+    std::thread::sleep(Duration::from_secs(3));
+    let alice = house.0.cluster().acting_as("alice".parse().unwrap());
+    let others = ["bob", "operator"].map(|it| house.revocation_of_operator(it)["revoke"][0].take());
+    let revoke = json!({ "revoke": others }).to_string();
+    for account in 3..13 {
+        house.lab(&["kill all"]);
+        std::thread::scope(|scope| {
+            let starting = scope.spawn(|| {
+                house.lab(&["start all"]);
+                house.yes(&format!("accounts open {account} --owner 7 --timeout 60 --as alice"));
+            });
+            while !starting.is_finished() {
+                for node in alice.data_nodes() {
+                    let request = "POST /v1/policy";
+                    let answer = https_once(&alice, Caller::Operator, &node.name, request, &revoke);
+                    let is_made = answer.is_ok_and(|it| it.0 == 200);
+                    assert!(!is_made, "one operator has revoked both others");
+                }
+            }
+        });
+    }
+}
+
+/// See journal/bugs/security-965-a-site-that-is-behind-demands-a-second-operator.md.
+#[test]
+fn without_the_rule_one_operator_revokes_at_a_site_that_was_catching_up() {
+    let house = House::start();
+    house.lab(&["kill b"]);
+    house.serves();
+    fill_the_log(&house, 60);
+    house.lab(&["degrade a:b --mbit 2", "start b"]);
+    std::thread::sleep(Duration::from_secs(4));
+    house.lab(&["kill a"]);
+    let revoke = json!({ "revoke": (["a1", "a2"].map(|it| house.key_of(it))), "force": true });
+    let status = house.https("alice", "b1", "POST /v1/policy", revoke).0;
+    assert_eq!(status, 200, "the rule is off, and a second operator was needed");
+}
+
+/// See journal/bugs/security-931-a-node-that-is-behind-takes-the-rule-for-off.md. The thin links keep b1's
+/// replicas behind the switch while it is in touch again.
+#[test]
+fn a_node_that_was_cut_off_when_the_rule_was_turned_on_demands_a_second_operator() {
+    let house = House::start_with("--partitions 1");
+    let others = ["bob", "operator"].map(|it| house.revocation_of_operator(it)["revoke"][0].take());
+    house.lab(&["cut b1:all"]);
+    house.serves();
+    fill_the_log(&house, 20);
+    house.yes("approvals on --timeout 60");
+    house.lab(&["heal", "degrade b1:all --mbit 1"]);
+    let (status, answer) =
+        house.https("alice", "b1", "POST /v1/policy", json!({ "revoke": others }));
+    assert_eq!((status, &answer["reason"]), (409, &json!("second_operator_required")));
 }
 
 #[test]
@@ -1171,74 +1241,6 @@ mod known_issues {
             house.https("alice", node, "POST /v1/policy", house.revocation_of_operator(victim)).0
         });
         assert_ne!(statuses, [200; 2], "one operator has revoked two others");
-    }
-
-    fn fill_the_log(house: &House, thousands: u32) {
-        let (cluster, member) = (house.0.cluster(), Caller::Member(7.try_into().unwrap()));
-        let transfer = |it| json!({ "id": id(it), "debit": "1", "credit": "2", "amount": "1" });
-        for batch in 0..thousands {
-            let numbers = (1..=1000).map(|it| batch * 1000 + it);
-            let body = json!({ "transfers": Vec::from_iter(numbers.map(transfer)) });
-            let answer = https(&cluster, member, "a1", "POST /v1/transfers/batch", &body).unwrap();
-            assert_eq!(answer.0, 200, "{answer:?}");
-        }
-    }
-
-    /// See journal/bugs/security-911-a-restarted-node-took-the-rule-for-off.md. The request must arrive
-    /// while the node replays the transfers from before the rule.
-    #[test]
-    #[ignore = "can pass by chance, since it races a replay"]
-    #[should_panic(expected = "one operator has revoked both others")]
-    fn nodes_demand_a_second_operator_as_they_start_after_a_power_loss() {
-        let house = House::start_with("--partitions 1");
-        fill_the_log(&house, 150);
-        house.yes("approvals on --timeout 60");
-        std::thread::sleep(Duration::from_secs(3));
-        let alice = house.0.cluster().acting_as("alice".parse().unwrap());
-        let others =
-            ["bob", "operator"].map(|it| house.revocation_of_operator(it)["revoke"][0].take());
-        let revoke = json!({ "revoke": others }).to_string();
-        for account in 3..13 {
-            house.lab(&["kill all"]);
-            std::thread::scope(|scope| {
-                let starting = scope.spawn(|| {
-                    house.lab(&["start all"]);
-                    house
-                        .yes(&format!("accounts open {account} --owner 7 --timeout 60 --as alice"));
-                });
-                while !starting.is_finished() {
-                    for node in alice.data_nodes() {
-                        let request = "POST /v1/policy";
-                        let answer =
-                            https_once(&alice, Caller::Operator, &node.name, request, &revoke);
-                        let is_made = answer.is_ok_and(|it| it.0 == 200);
-                        assert!(!is_made, "one operator has revoked both others");
-                    }
-                }
-            });
-        }
-    }
-
-    /// See journal/bugs/security-965-a-site-that-is-behind-demands-a-second-operator.md.
-    #[test]
-    #[ignore = "can pass by chance, since it races a catch-up"]
-    #[should_panic(expected = "the rule is off, and a second operator was needed")]
-    fn without_the_rule_one_operator_revokes_at_a_site_that_was_catching_up() {
-        let house = House::start();
-        house.lab(&["kill b"]);
-        house.serves();
-        fill_the_log(&house, 60);
-        house.lab(&["degrade a:b --mbit 2", "start b"]);
-        std::thread::sleep(Duration::from_secs(4));
-        house.lab(&["kill a"]);
-        let revoke = json!({ "revoke": (["a1", "a2"].map(|it| house.key_of(it))), "force": true });
-        let (status, answer) = house.https("alice", "b1", "POST /v1/policy", revoke.clone());
-        if status != 200 {
-            assert_eq!(answer["reason"], "second_operator_required");
-            house.yes("certs issue --operator carol");
-            assert_eq!(house.https("carol", "b1", "POST /v1/policy", revoke).0, 200);
-        }
-        assert_eq!(status, 200, "the rule is off, and a second operator was needed");
     }
 
     /// See journal/bugs/security-893-one-operator-replaces-an-absent-machine.md.

@@ -2,7 +2,6 @@
 //! its effects. `placement` says which thread gives it those turns.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Instant, SystemTime};
 
 use anyhow::Result;
@@ -101,14 +100,25 @@ impl ExecutionLoop {
             self.iterate(Scope::Intake)?;
         }
         self.iterate(Scope::Full)?;
-        self.inboxes.lets_one_operator_act.store(self.stage.lets_one_operator_act(), Relaxed);
         self.inboxes.first_catch_up.follow_execution(|| {
             let topology = self.peers.0.directory.topology();
             let groups = topology.iter().flat_map(|it| it.groups());
             groups.filter_map(|it| self.stage.executor(ledger::PartitionId(it.0))).collect()
         });
+        self.publish_two_person_rule();
         self.stage.note_turn(self.started.elapsed() - now);
         Ok(())
+    }
+
+    /// A new ledger's policy has no later word to outweigh the past, so "off" waits for the first catch-up.
+    fn publish_two_person_rule(&self) {
+        let Some((epoch, is_on)) = self.stage.two_person_rule() else { return };
+        let ledger = uuid::Uuid::from_u128(self.stage.ledger_id());
+        let seen = config::TwoPersonRule { ledger, epoch: epoch.0, is_on };
+        if self.followed.is_outdated_by(seen) && (is_on || self.inboxes.first_catch_up.is_done()) {
+            let news = config::Policy { two_person: Some(seen), ..Default::default() };
+            self.peers.0.gossip.merge(news);
+        }
     }
 
     fn watch_the_clock(&mut self, now: Time) {

@@ -1,7 +1,6 @@
 //! Notices when a node's replicas first hold the present state of the ledger.
 //!
-//! Until then they show its past, in which the two-person rule may have been off. The node hears a leader,
-//! and so acts for operators, long before that.
+//! Until then they show its past, in which the two-person rule may have been off.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};

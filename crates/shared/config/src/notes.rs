@@ -137,6 +137,7 @@ impl Policy {
             standby,
             vouches,
             closure,
+            two_person: _,
             recent_acts: _,
         } = self;
         let mut notes = Vec::new();

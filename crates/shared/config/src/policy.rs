@@ -19,7 +19,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{Closure, RecentActs, Serial, Site, Standby, Vouches};
+use crate::{Closure, RecentActs, Serial, Site, Standby, TwoPersonRule, Vouches};
 
 /// This long after a serving node has a revocation, every other node either has it too, or knows
 /// that it is out of touch and acts for nobody.
@@ -59,6 +59,9 @@ pub struct Policy {
     /// The state of a planned move to that standby.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub closure: Option<Versioned<Closure>>,
+    /// Whether the two-person rule is on, as of an epoch of the ledger. Only nodes set it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub two_person: Option<TwoPersonRule>,
     #[serde(skip_serializing_if = "RecentActs::is_empty")]
     pub recent_acts: RecentActs,
 }
@@ -342,6 +345,7 @@ impl Policy {
             standby: _,
             vouches: _,
             closure: _,
+            two_person: _,
             recent_acts: _,
         } = self;
         Self { revoked, limits, evict_over_ms, ..Self::default() }
@@ -363,6 +367,7 @@ impl Policy {
         self.merge_standby(other.standby);
         self.vouches.merge(&other.vouches);
         self.merge_closure(other.closure);
+        self.two_person = self.two_person.max(other.two_person);
         self.recent_acts.merge(other.recent_acts);
     }
 }

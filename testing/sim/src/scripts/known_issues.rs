@@ -42,7 +42,6 @@ macro_rules! known_issues {
 known_issues![
     power_fails_during_a_grant_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
-    node_that_is_behind_does_not_take_the_two_person_rule_for_off => "takes the rule for off",
     wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
     leader_that_is_reverted_with_its_wall_clock_gives_no_early_time: ProductionRoles => "before its transfer was sent",
@@ -66,18 +65,6 @@ fn leader_that_stalls_twice_a_second_hands_over_within_500_ms(world: &mut World)
     world.stutter(A1, world.rhythm(ms(60), ms(400)));
     world.run(ms(500));
     check!(world.leader(P0) != Some(A1.id()), "a1 still leads");
-}
-
-/// It would let one operator revoke all the others.
-fn node_that_is_behind_does_not_take_the_two_person_rule_for_off(world: &mut World) {
-    world.cut(B1, ALL - B1);
-    super::oversight::turn_on(world);
-    world.wait_about_a_second();
-    world.repair_links();
-    let takes_it_for_off =
-        |world: &World| world.node(B1.id()).is_some_and(|it| it.execution.lets_one_operator_act());
-    check!(!world.run_until(ms(2_000), takes_it_for_off), "b1 takes the rule for off");
-    super::oversight::turn_off(world);
 }
 
 /// No finding covers the epochs between two leaders.

@@ -120,14 +120,14 @@ fn approval_does_not_outlast_its_term_while_the_ledgers_time_is_early(world: &mu
     turn_off(world);
 }
 
-pub(super) fn turn_off(world: &mut World) {
+fn turn_off(world: &mut World) {
     let off = change(world, Change::SetTwoPerson(false));
     approve_for(world, &off, 86_400);
     answer(world, off);
     world.resume();
 }
 
-pub(super) fn turn_on(world: &mut World) {
+fn turn_on(world: &mut World) {
     let on = change(world, Change::SetTwoPerson(true));
     answer(world, on);
 }

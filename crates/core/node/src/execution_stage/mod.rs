@@ -161,10 +161,15 @@ impl ExecutionStage {
         self.rules().max(self.reported_rules)
     }
 
-    /// Whether the two-person rule is known to be off. It is not until a replica here has the served rules.
-    pub fn lets_one_operator_act(&self) -> bool {
-        self.rules() >= Some(Rules::OLDEST_SERVED)
-            && self.replicas.values().all(|it| !it.ledger().admin().is_two_person())
+    /// The latest epoch that a replica here has finished under the served rules, and whether the two-person rule
+    /// was on after it.
+    pub fn two_person_rule(&self) -> Option<(Epoch, bool)> {
+        let ledgers = self.replicas.values().map(Replica::ledger);
+        ledgers
+            .filter(|ledger| ledger.epoch() > Epoch::default())
+            .filter(|ledger| ledger.rules() >= Rules::OLDEST_SERVED)
+            .map(|ledger| (ledger.epoch(), ledger.admin().is_two_person()))
+            .max()
     }
 
     /// This node's replica of the partition, if it has one.

@@ -90,13 +90,10 @@ pub(super) fn refusal(message: String) -> Problem {
 
 /// Whether the two-person rule is on. A node that cannot tell assumes that it is.
 pub(super) async fn is_rule_on(session: &Caller, backend: &dyn Backend) -> bool {
-    let has_caught_up = backend.has_caught_up();
-    if has_caught_up && backend.lets_one_operator_act() {
-        return false;
+    match backend.two_person_rule() {
+        Some(is_on) => is_on,
+        None => !ledger_has_rule_off(session).await,
     }
-    let must_ask =
-        !has_caught_up || status(session.clone()).await.is_ok_and(|it| has_no_replica(&it));
-    !(must_ask && ledger_has_rule_off(session).await)
 }
 
 async fn may_revoke_alone(
@@ -127,11 +124,7 @@ async fn may_revoke_alone(
     allowed(status(session.clone()).await.ok().as_deref(), Some(&heard)).is_some()
 }
 
-fn has_no_replica(status: &Status) -> bool {
-    status.partitions.iter().all(|it| !it.replicas.contains(&status.seen_by))
-}
-
-/// Asks the ledger, for a node that has no replica to look at, or only its past.
+/// Asks the ledger, in the moments before any replica has put the rule into the policy.
 async fn ledger_has_rule_off(session: &Caller) -> bool {
     let list = session.call(ProposalQuery::After(ProposalNumber::MAX).into());
     let Ok(Reply::Proposal(answer)) = tokio::time::timeout(LEDGER_ANSWERS_WITHIN, list).await
