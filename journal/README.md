@@ -1086,7 +1086,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [security-887](bugs/security-887-a-far-witness-holds-up-a-revocation.md) | With a site down and a far witness, revoking a node needs `--force` | Partly fixed |
 | [security-888](bugs/security-888-old-nodes-obeyed-a-revoked-operator.md) | Amid an upgrade, a revocation succeeded although old nodes still obeyed the key | Fixed |
 | [security-892](bugs/security-892-a-new-default-races-a-limit.md) | A new default rate limit can race one operator's limit | Fixed |
-| [security-893](bugs/security-893-one-operator-replaces-an-absent-machine.md) | One operator can replace a briefly absent machine for good | Open |
+| [security-893](bugs/security-893-one-operator-replaces-an-absent-machine.md) | One operator can replace a briefly absent machine for good | Fixed |
 | [security-910](bugs/security-910-a-replacement-left-the-old-machine-in.md) | A replacement could succeed and leave the old machine in | Fixed |
 | [security-911](bugs/security-911-a-restarted-node-took-the-rule-for-off.md) | A node that had just restarted took the two-person rule for off | Fixed |
 | [security-931](bugs/security-931-a-node-that-is-behind-takes-the-rule-for-off.md) | A node that is behind takes the two-person rule for off | Fixed |

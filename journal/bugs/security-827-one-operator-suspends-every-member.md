@@ -14,4 +14,8 @@ No money moves, and the audit log has each act.
 **A fix** would be an allowance like that for limits, but kept by the ledger, and so under new rules. It would also have to cover blocks and lower overdraft limits, which a clearing house makes by the hundred.
 No number suits those, since a few accounts carry most payments.
 
+**A suspension that lapses** unless a second operator confirms it was considered for version 9, and not built. A thief would suspend again at each lapse, or use a block, `stop_debits` or a cap of 0,
+so all of those would have to lapse. An honest operator's stop of a failing member would then end by itself, with nobody looking, and the debits that P15 rules out would settle.
+Today's harm is a wait that one operator ends, by revoking the key and undoing its acts. A lapse would trade that for payments that cannot be undone.
+
 **Test.** `one_operator_cannot_suspend_every_member` is expected to fail.

@@ -1,6 +1,6 @@
 # security-893: One operator can replace a briefly absent machine for good
 
-**Status:** Open. [An attempt](../experiments/one-operator/README.md) failed.
+**Status:** Fixed. `aa855f65` has it.
 
 **Found by:** A model. [The manual](../../docs/security.md) warns of it.
 
@@ -8,7 +8,11 @@
 
 **Cause.** One operator may replace a dead machine, and a node cannot tell that from one which is about to return.
 
-**The attempt** demanded a second operator for every replacement. That takes away what the manual promises, and two tests demand: that one operator can replace a dead machine.
-A waiting time was not built. It would delay each true replacement as long, and the same operator may already revoke one running node's key.
+**Fix.** Under the rule, a replacement is refused until another operator has asked for the very same one within an hour. The manual no longer promises that one operator can replace a dead machine.
+The request is kept in the policy, since the two commands may reach different nodes, and the ledger may be waiting for this very replacement. Each certificate has one place there, so no flood displaces another's request, and that of a revoked key does not count.
 
-**Test.** `one_operator_cannot_replace_a_machine_that_is_down_for_a_moment` is expected to fail.
+A waiting time was not built: it would delay each true replacement as long. A removal still takes one operator, since it first moves the replicas to machines that run.
+
+**Tests.** `one_operator_cannot_replace_a_machine_that_is_down_for_a_moment`, on real processes. Two tests that had one operator replace a machine under the rule now have a second ask first.
+
+**Cost.** A dead machine waits for a second operator.

@@ -20,4 +20,4 @@ No fix was built. A node could wait until it has executed an entry of the presen
 **The second fix** closes both. [Decision 1591](../decisions/1591-the-rule-travels-in-the-policy.md): the policy has the rule with its epoch, so what a replay shows of the past no longer counts.
 
 **Tests.** `a_node_that_was_down_when_the_rule_was_turned_on_demands_a_second_operator_as_it_starts`, which no longer waits 2 s, and
-`nodes_demand_a_second_operator_as_they_start_after_a_power_loss`, on real processes.
+`nodes_demand_a_second_operator_as_they_start_after_a_power_loss`, on real processes. The second takes a minute, so it runs only with `--ignored`.

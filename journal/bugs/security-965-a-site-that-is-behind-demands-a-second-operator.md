@@ -11,4 +11,5 @@
 
 **Fix.** [Decision 1591](../decisions/1591-the-rule-travels-in-the-policy.md): the policy also keeps the proof that the rule is off, on each node's disk.
 
-**Test.** `without_the_rule_one_operator_revokes_at_a_site_that_was_catching_up`, on real processes.
+**Test.** `without_the_rule_one_operator_revokes_at_a_site_that_was_catching_up`, on real processes. It races the catch-up, so it runs only with `--ignored`.
+Waiting until site b was in touch, in place of its 4 s, timed out in one of two runs on the thin link.

@@ -30,15 +30,22 @@ impl Lab {
             (machine.name(), next.api(machine).to_string(), next.peer(machine).to_string());
         let running: Vec<_> = self.running()?.into_iter().map(|it| it.name()).collect();
         let stopped = cluster.nodes.iter().map(|it| it.name.clone());
-        let stopped = stopped.filter(|it| *it != name && !running.contains(it)).collect();
-        Runtime::new()?.block_on(machines::replace(
-            &mut cluster,
-            &name,
-            api,
-            peer,
-            true,
-            stopped,
-        ))?;
+        let stopped = Vec::from_iter(stopped.filter(|it| *it != name && !running.contains(it)));
+        let runtime = Runtime::new()?;
+        let replace = |cluster: &mut config::Cluster| {
+            let (api, peer, stopped) = (api.clone(), peer.clone(), stopped.clone());
+            runtime.block_on(machines::replace(cluster, &name, api, peer, true, stopped))
+        };
+        match replace(&mut cluster) {
+            // A lab has every key, so it plays the second operator too.
+            Err(machines::MachinesError::Refused(why)) if why.contains("a second operator") => {
+                let second = "lab".parse().expect("it is a name");
+                cluster.issue_to_operator(second, vec![service::Role::Cluster].into(), None)?;
+                cluster = cluster.acting_as(second);
+                replace(&mut cluster)?
+            }
+            first => first?,
+        };
         let data = &cluster.node(&name)?.data;
         fs::rename(data, self.replaced_dir(machine).join("data"))
             .context("cannot set the old disk aside")?;

@@ -138,6 +138,7 @@ impl Policy {
             vouches,
             closure,
             two_person: _,
+            machine_requests: _,
             recent_acts: _,
         } = self;
         let mut notes = Vec::new();

@@ -62,6 +62,10 @@ pub struct Policy {
     /// Whether the two-person rule is on, as of an epoch of the ledger. Only nodes set it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub two_person: Option<TwoPersonRule>,
+    /// The digest of the last replacement of a machine that each certificate has asked for under that rule.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[schemars(with = "BTreeMap<String, Versioned<String>>")]
+    pub machine_requests: BTreeMap<Serial, Versioned<String>>,
     #[serde(skip_serializing_if = "RecentActs::is_empty")]
     pub recent_acts: RecentActs,
 }
@@ -346,6 +350,7 @@ impl Policy {
             vouches: _,
             closure: _,
             two_person: _,
+            machine_requests: _,
             recent_acts: _,
         } = self;
         Self { revoked, limits, evict_over_ms, ..Self::default() }
@@ -368,6 +373,11 @@ impl Policy {
         self.vouches.merge(&other.vouches);
         self.merge_closure(other.closure);
         self.two_person = self.two_person.max(other.two_person);
+        for (key, theirs) in other.machine_requests {
+            if self.machine_requests.get(&key) < Some(&theirs) {
+                self.machine_requests.insert(key, theirs);
+            }
+        }
         self.recent_acts.merge(other.recent_acts);
     }
 }

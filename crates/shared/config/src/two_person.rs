@@ -3,11 +3,18 @@
 //! The rule itself is in the ledger. A node's replicas may show its past, so each node puts what they show into
 //! the policy, with the epoch. The latest epoch wins. A node that would know of a revocation thus knows the rule too.
 
+use std::time::Duration;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use service::MachineChange;
+use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
-use crate::Policy;
+use crate::{Policy, Serial, Stamp, Versioned};
+
+/// How long one operator's request waits for a second's.
+pub const CONFIRM_WITHIN: Duration = Duration::from_secs(3600);
 
 /// What a replica has shown of the two-person rule.
 #[derive(
@@ -31,4 +38,37 @@ impl Policy {
     pub fn is_outdated_by(&self, seen: TwoPersonRule) -> bool {
         self.two_person < Some(seen) && self.two_person_rule_of(seen.ledger) != Some(seen.is_on)
     }
+
+    /// Whether an operator other than `now.by` has lately asked for this very change, with a key that is still valid.
+    pub fn has_other_request_for(&self, change: &MachineChange, now: Stamp) -> bool {
+        self.requests_for(change, now)
+            .any(|(key, asked)| asked.by != now.by && !self.is_revoked(key))
+    }
+
+    /// Whether the holder of `key` has.
+    pub fn has_request_for(&self, change: &MachineChange, key: Serial, now: Stamp) -> bool {
+        self.requests_for(change, now).any(|(asker, _)| asker == key)
+    }
+
+    /// Takes the place of that key's earlier request, so that no flood can displace another's.
+    pub fn add_request_for(&mut self, change: &MachineChange, key: Serial, now: Stamp) {
+        let set = now.after(self.machine_requests.get(&key).map(|earlier| earlier.set));
+        self.machine_requests.insert(key, Versioned { set, value: digest(change) });
+    }
+
+    fn requests_for(
+        &self,
+        change: &MachineChange,
+        now: Stamp,
+    ) -> impl Iterator<Item = (Serial, Stamp)> {
+        let wanted = digest(change);
+        self.machine_requests.iter().filter_map(move |(&key, Versioned { set, value })| {
+            let age = Duration::from_millis(set.at_ms.abs_diff(now.at_ms));
+            (*value == wanted && age < CONFIRM_WITHIN).then_some((key, *set))
+        })
+    }
+}
+
+fn digest(change: &MachineChange) -> String {
+    format!("{:x}", Sha256::digest(serde_json::to_vec(change).expect("it is plain data")))
 }

@@ -9,12 +9,12 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError};
 use std::time::Instant;
 
-use config::{Amendment, LONE_LIMITS_MAX, Limit, Limited, Policy, Serial, Stamp};
+use config::{Amendment, CONFIRM_WITHIN, LONE_LIMITS_MAX, Limit, Limited, Policy, Serial, Stamp};
 use ledger::Note;
 use wire::Problem;
 
 use super::policy::LIMITS_MAX;
-use super::second_operator::{CONFIRM_WITHIN, refusal};
+use super::second_operator::refusal;
 
 /// The last limit that was refused to each certificate, for each member.
 #[derive(Default)]

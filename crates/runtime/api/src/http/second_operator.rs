@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use config::{Identity, Policy, PolicyFile, Serial, Site, Stamp};
+use config::{CONFIRM_WITHIN, Identity, Policy, PolicyFile, Serial, Site, Stamp};
 use ledger::{Note, ProposalAnswer, ProposalNumber, ProposalQuery};
 use service::{Reply, Status};
 use wire::{Class, Problem};
@@ -26,7 +26,6 @@ use crate::backend::{Backend, Operator};
 const OPERATORS_MAX: usize = 1;
 const MEMBERS_MAX: usize = 3;
 const DAY_MS: u64 = 86_400_000;
-pub(super) const CONFIRM_WITHIN: Duration = Duration::from_secs(3600);
 const LEDGER_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 
 /// The last request that was refused to each certificate, so no flood can displace another's.
