@@ -85,8 +85,10 @@ fn versions(Credentials { cert, key }: &Credentials, trust: &Trust) -> Versions 
     [cert, key, &trust.file].map(|path| version_of(path))
 }
 
+/// A pipe has none, because reading it again would block the handshake.
 pub(crate) fn version_of(path: &Path) -> FileVersion {
-    fs::metadata(path).ok().map(|file| (file.ino(), file.ctime(), file.ctime_nsec()))
+    let file = fs::metadata(path).ok().filter(fs::Metadata::is_file)?;
+    Some((file.ino(), file.ctime(), file.ctime_nsec()))
 }
 
 pub(crate) fn read(Credentials { cert, key }: &Credentials) -> Result<Arc<CertifiedKey>, Error> {
