@@ -1,14 +1,11 @@
 //! What a command asks for, apart from the call that sent it. A disaster recovery uses it to name the
 //! requests whose outcomes are in doubt.
 
-use std::fmt;
-use std::str::FromStr;
-
 use model::{AdminAction, AdminOpId, Change, Opening, PaymentStep};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
-use crate::{Command, OwnBlock, OwnOpening, PaymentRequest};
+use crate::{Command, IntentKey, OwnBlock, OwnOpening, PaymentRequest};
 
 /// A request that the ledger may refuse, and whose sender then relies on the refusal.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -20,11 +17,6 @@ pub enum Intent {
     OwnBlock(OwnBlock),
     Opening(Opening),
 }
-
-/// A keyed hash of an [`Intent`], from which the witness can guess no account or amount. Topologies store it
-/// for ever, so it must never change.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-pub struct IntentKey(#[serde(with = "postcard::fixint::le")] u64);
 
 impl Intent {
     /// Whether it may contradict an answer. A member's own block has no final refusal, and moves nothing.
@@ -44,22 +36,6 @@ impl Intent {
 }
 
 /// It begins with a letter, so that no spreadsheet takes it for a number.
-impl fmt::Display for IntentKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "k{:016x}", self.0)
-    }
-}
-
-impl FromStr for IntentKey {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let digits = text.strip_prefix(['k', 'K']).filter(|it| it.len() == 16);
-        let key = digits.and_then(|it| u64::from_str_radix(it, 16).ok());
-        key.map(Self).ok_or("a key is the letter k and 16 hexadecimal digits")
-    }
-}
-
 impl Command {
     /// Only a batch of openings has more than one.
     pub fn intents(&self) -> impl Iterator<Item = Intent> {

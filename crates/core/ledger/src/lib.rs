@@ -26,6 +26,7 @@
 //! | `command` | A partition's inputs and outputs |
 //! | `messages` | What the partitions send each other, and the receipts that log it |
 //! | `request` | What a gateway asks for |
+//! | `intent_key` | The name by which a recovery knows a request |
 //! | `positions` | The members' running sums |
 //! | `watermark` | How much of the archive is in object storage |
 //! | `divergence`, `epoch` | The proof of a wrong result, and the numbering of an epoch's messages |
@@ -38,6 +39,7 @@ mod divergence;
 mod epoch;
 mod executor;
 mod intent;
+mod intent_key;
 mod messages;
 mod mirror;
 mod partition;
@@ -63,7 +65,8 @@ pub use command::{Command, Entry, Event, Mandate, PaymentRequest};
 pub use divergence::Divergence;
 pub use epoch::Step;
 pub use executor::{Advance, Executor, ReceiptPacking};
-pub use intent::{Intent, IntentKey};
+pub use intent::Intent;
+pub use intent_key::IntentKey;
 pub use messages::PassMessage;
 pub use messages::receipt::Receipt;
 pub use mirror::{Mirror, MirrorImage};
