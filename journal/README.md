@@ -442,6 +442,7 @@ These patches are not part of the product.
 - [Holding back only the execution of a lone site's entries](experiments/hold-only-execution/README.md)
 - [Probes of the bytes written, a rejoin and a restart](experiments/bytes-and-restarts/README.md)
 - [What caps cost](experiments/cap-cost/README.md)
+- [Racing debits at a cap](experiments/cap-race/README.md)
 - [Probes of a rejoin](experiments/rejoin-probes/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
 - [What ISO 20022 gateways add to a payment's time](experiments/iso20022-times/README.md)
@@ -741,6 +742,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-1364](bugs/storage-1364-a-checkpoint-without-its-receipt.md) | A replica that was moving away took a checkpoint without its receipt | The check was wrong |
 | [liveness-1365](bugs/liveness-1365-commands-past-the-bound-on-unstable-epochs.md) | Commands were logged past the bound on unstable epochs | Fixed |
 | [ledger-1366](bugs/ledger-1366-a-settlement-time-before-its-transfer.md) | A settlement time was 45 ms before its transfer was sent | Fixed |
+| [ledger-1610](bugs/ledger-1610-an-ordered-row-lacked-its-batchs-headroom.md) | An ordered row lacked the headroom that its batch had brought | Open |
 | [liveness-1367](bugs/liveness-1367-the-witness-missed-a-calls-deadline.md) | The witness did not reply to a call by its deadline | Fixed |
 | [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [liveness-1022](bugs/liveness-1022-an-overloaded-leader-answered-every-call-too-late.md) | An overloaded leader answered every call too late | Fixed |
