@@ -742,7 +742,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-1364](bugs/storage-1364-a-checkpoint-without-its-receipt.md) | A replica that was moving away took a checkpoint without its receipt | The check was wrong |
 | [liveness-1365](bugs/liveness-1365-commands-past-the-bound-on-unstable-epochs.md) | Commands were logged past the bound on unstable epochs | Fixed |
 | [ledger-1366](bugs/ledger-1366-a-settlement-time-before-its-transfer.md) | A settlement time was 45 ms before its transfer was sent | Fixed |
-| [ledger-1610](bugs/ledger-1610-an-ordered-row-lacked-its-batchs-headroom.md) | An ordered row lacked the headroom that its batch had brought | Open |
+| [ledger-1610](bugs/ledger-1610-an-ordered-row-lacked-its-batchs-headroom.md) | An ordered row lacked the headroom that its batch had brought | Fixed |
 | [liveness-1367](bugs/liveness-1367-the-witness-missed-a-calls-deadline.md) | The witness did not reply to a call by its deadline | Fixed |
 | [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [liveness-1022](bugs/liveness-1022-an-overloaded-leader-answered-every-call-too-late.md) | An overloaded leader answered every call too late | Fixed |

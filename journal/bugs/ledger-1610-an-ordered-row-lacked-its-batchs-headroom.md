@@ -1,6 +1,6 @@
 # ledger-1610: An ordered row lacked the headroom that its batch had brought
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** [reading the third pass](../reports/1612-a-day-and-the-cap-from-outside.md), and then on a lab. Member 11 has a cap of 0. An operator's ordered batch pays it 100, and then pays 100 in its name.
 The second row was declined with `cap_exceeded`, and the position then showed a headroom of 100. Sent one after another, both settle, and an ordered batch promises the same.

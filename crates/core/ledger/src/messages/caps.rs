@@ -47,7 +47,7 @@ pub(crate) struct Pool {
 /// All that decides a debit, apart from the bids before it.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct Bid {
-    /// It is `None` for a row that has only followed another member's bid into the pool.
+    /// It is `None` for an ordered row that only pays a pooled member, or has followed another bid into the pool.
     pub member: Option<MemberId>,
     pub account: AccountId,
     pub amount: Amount,
@@ -69,6 +69,6 @@ pub(crate) enum BidKind {
     Payment,
     /// A hold on such an account, with the slots that were free for its member after the second pass.
     Hold { free_slots: usize },
-    /// A row of an ordered batch, with its account's partition.
-    Ordered { payer: PartitionId, legs: Vec<Leg>, is_hold: bool },
+    /// A row of an ordered batch, with its account's partition, and what it would pay to other members that are pooled.
+    Ordered { payer: PartitionId, legs: Vec<Leg>, is_hold: bool, gains: Vec<(MemberId, Amount)> },
 }

@@ -156,8 +156,8 @@ impl Bidding {
 
 // The second pass.
 impl Books {
-    /// Makes a bid of the request if its member is pooled, and returns whether it has. None of the request's verdicts
-    /// may have been added yet.
+    /// Makes a bid of the request if its member is pooled, or if it is ordered and pays one that is. Returns whether it
+    /// has. None of the request's verdicts may have been added yet.
     pub(super) fn bid(
         &self,
         bidding: &mut Bidding,
@@ -170,19 +170,39 @@ impl Books {
         let owner = |voter: usize, place| votes[voter].caps.as_ref()?.owner_at(place);
         let (number, account) = (bidding.bids.len(), step.payment.debit);
         let is_hold = matches!(step.action, StepAction::Hold(..));
+        // Each leg's partition, the place of its verdict there, and its amount.
+        let payees = step.payment.legs.as_slice().iter().zip(legs).enumerate();
+        let payees = payees.map(|(at, (leg, to))| {
+            let earlier = legs[..at].iter().filter(|it| *it == to).count();
+            let place = match (is_plain, &verdicts[to.index()]) {
+                (true, it) => Place::Credit(it.credits.len()),
+                (false, it) => {
+                    Place::Leg(it.steps.as_ref().map_or(0, |it| it.legs.len()) + earlier)
+                }
+            };
+            (to.index(), place, leg.amount)
+        });
         let (member, (payer, credits), kind) = match next_quote(debit, votes, verdicts)?.zip(debit)
         {
             Some(((voter, quote), payer)) => {
                 let place = Place::Debit(verdicts[voter].debits.len());
                 let member = owner(voter, place).filter(|it| bidding.has(it));
-                if quote == Quote::Paused || member.is_none() && !bidding.has_ordered {
+                // A later row may spend the headroom that this one brings.
+                let gain = |(to, place, amount)| {
+                    let payee = owner(to, place).filter(|it| bidding.has(it))?;
+                    (!is_hold && Some(payee) != member).then_some((payee, amount))
+                };
+                let gains = Vec::from_iter(payees.clone().filter_map(gain));
+                if quote == Quote::Paused
+                    || member.is_none() && gains.is_empty() && !bidding.has_ordered
+                {
                     return Ok(false);
                 }
                 bidding.has_ordered = true;
                 bidding.stakes[voter].push((number, place));
                 let legs = step.payment.legs.as_slice().to_vec();
                 let ballot = self.ballot_of_bid(step, (quote, credits), tally);
-                (member, ballot, BidKind::Ordered { payer, legs, is_hold })
+                (member, ballot, BidKind::Ordered { payer, legs, is_hold, gains })
             }
             None => {
                 let row = self.accounts.confirm(row, account);
@@ -193,17 +213,10 @@ impl Books {
         };
 
         let mut outgoing = 0;
-        for (at, (leg, to)) in step.payment.legs.as_slice().iter().zip(legs).enumerate() {
-            let earlier = legs[..at].iter().filter(|it| *it == to).count();
-            let place = match (is_plain, &verdicts[to.index()]) {
-                (true, it) => Place::Credit(it.credits.len()),
-                (false, it) => {
-                    Place::Leg(it.steps.as_ref().map_or(0, |it| it.legs.len()) + earlier)
-                }
-            };
-            bidding.stakes[to.index()].push((number, place));
-            if is_hold || owner(to.index(), place) != member {
-                outgoing += leg.amount.wide();
+        for (to, place, amount) in payees {
+            bidding.stakes[to].push((number, place));
+            if is_hold || owner(to, place) != member {
+                outgoing += amount.wide();
             }
         }
         let key = match (is_plain, &verdicts[home.index()]) {

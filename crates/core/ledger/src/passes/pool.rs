@@ -4,7 +4,7 @@
 //! writes the outcomes into its copy of the verdicts, so the rest of the pass cannot tell a bid from any other request.
 //!
 //! Invariant (P14): a bid succeeds only if its member's headroom covers it, and is declined for the cap only if
-//! the headroom, less the bids that succeed before it, does not.
+//! the headroom, less the bids that succeed before it and plus what the ordered ones have paid to the member, does not.
 
 use model::{Decision, DeclineReason, MemberId, Outcome, StepDecision, StepOutcome};
 
@@ -32,7 +32,7 @@ pub(crate) struct Resolution {
 #[derive(Clone, Copy, Default)]
 struct Purse {
     headroom: i128,
-    /// The sum of the slices, which lacks what the member has paid to itself until that is credited.
+    /// The sum of the slices, which lacks what the bids pay to the member until that is credited.
     all_slices: i128,
     own_slice: i128,
 }
@@ -111,19 +111,25 @@ impl Resolution {
                 purse.all_slices = purse.headroom;
             }
         }
+        let place_of = |member| members.binary_search_by_key(&member, |it| it.0);
         let (mut resolved, mut own) = (Vec::with_capacity(verdicts.len()), Vec::new());
         for ((sender, pool), received) in (0..).map(PartitionId).zip(&pools).zip(verdicts) {
             let (mut log, mut outcomes) =
                 (LogSoFar::default(), Vec::with_capacity(pool.bids.len()));
             for bid in &pool.bids {
-                let place =
-                    bid.member.map(|member| members.binary_search_by_key(&member, |it| it.0));
+                let place = bid.member.map(place_of);
                 let purse = place.transpose().ok()?.map(|place| &mut purses[place]);
                 let outcome = log.decide(bid, purse.as_ref().map(|it| it.headroom));
                 let outcome = outcome.filter(|&it| books.answers.allow_key(bid.key, Told::of(it)));
                 if outcome == Some(Outcome::Settled) {
                     log.note_success(bid);
                     purse.into_iter().for_each(|purse| purse.draw(bid, sender, me));
+                    if let BidKind::Ordered { gains, .. } = &bid.kind {
+                        for (payee, amount) in gains {
+                            let purse = &mut purses[place_of(*payee).ok()?];
+                            purse.headroom = purse.headroom.wrapping_add(amount.wide());
+                        }
+                    }
                 }
                 log.is_stopped = outcome.is_none();
                 outcomes.push(outcome);

@@ -116,6 +116,26 @@ fn p14_an_ordered_batch_meets_the_cap_and_goes_on_within_one_epoch() {
 }
 
 #[test]
+fn p14_an_ordered_row_has_the_headroom_that_earlier_rows_have_paid_to_its_member() {
+    let mut bank = Bank::with_cap(0);
+    let batch = [
+        transfer(1, 9, 1, 100),
+        transfer(2, 9, 1, 5_000),
+        transfer(3, 1, 2, 500),
+        transfer(4, 2, 9, 101),
+        transfer(5, 2, 9, 100),
+        transfer(6, 3, 9, 1),
+        transfer(7, 9, 3, 1),
+    ];
+    bank.send_ordered(1, &batch);
+    bank.run_epoch();
+    let unfunded = Some(Declined(InsufficientFunds));
+    assert_eq!(batch.map(|it| bank.outcome(it)), [OK, unfunded, OK, OVER, OK, OVER, OK]);
+    assert_eq!(bank.submit_all([transfer(8, 1, 9, 2), transfer(9, 1, 9, 1)]), [OVER, OK]);
+    bank.finish();
+}
+
+#[test]
 fn only_a_debit_beyond_its_partitions_slice_waits_for_the_third_pass() {
     let mut bank = Bank::with_cap(400);
     let within = [transfer(1, 1, 9, 100), transfer(2, 1, 9, 5_000), transfer(3, 9, 2, 1)];

@@ -16,7 +16,7 @@ use super::NaiveLedger;
 pub(super) struct Caps {
     pub limits: BTreeMap<MemberId, Cap>,
     pub stopped: BTreeSet<MemberId>,
-    /// What each capped member has left in the running epoch, whose credits do not count.
+    /// What each capped member has left in the running epoch, whose credits count only if they are ordered.
     headroom: BTreeMap<MemberId, i128>,
     /// The members who have used some in that epoch.
     payers: BTreeSet<MemberId>,
@@ -94,6 +94,13 @@ impl NaiveLedger {
         {
             *headroom -= outgoing;
             self.caps.payers.insert(member);
+        }
+    }
+
+    /// A settled row of an ordered batch gives its payees headroom at once.
+    pub(super) fn give_headroom(&mut self, debit: AccountId, credit: AccountId, amount: i128) {
+        if let Some(member) = self.owner(credit).filter(|&it| Some(it) != self.owner(debit)) {
+            self.caps.headroom.entry(member).and_modify(|it| *it += amount);
         }
     }
 

@@ -125,6 +125,7 @@ impl NaiveLedger {
         }
         for leg in legs.iter().filter(|_| outcome == Settled) {
             let amount = i128::from(leg.amount.get());
+            self.give_headroom(debit, leg.credit, amount);
             for (account, change) in [(debit, -amount), (leg.credit, amount)] {
                 *batch.moved.entry(account).or_default() += change;
                 self.deferred.push(Deferred::Posting(account, change));
