@@ -432,6 +432,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1380 Trying to break the packed archive, the new index and catching up by copying](reports/1380-breaking-the-packed-archive-and-copying.md)
 - [1390 Trying to break the gateway's stage, pushed feeds and ordered holds](reports/1390-breaking-the-third-stage-and-pushed-feeds.md)
 - [1400 A second reading of the tests and the manual, after the third stage and the packed archive](reports/1400-a-second-reading-after-the-third-stage-and-packing.md)
+- [1630 Trying to break the leaner store, faster copying, offered returns and the stored version](reports/1630-breaking-the-leaner-store-copying-and-versions.md)
 - [1572 A search for memory that does not level off](reports/1572-a-search-for-memory-that-grows.md)
 - [1170 A check of the handover](reports/1170-a-check-of-the-handover.md)
 
@@ -1172,6 +1173,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-1380](bugs/storage-1380-a-gap-closed-over-records-that-were-only-cached.md) | After a failed fsync, a gap closed over records that were only in the cache | Fixed |
 | [storage-1381](bugs/storage-1381-a-repair-went-to-a-deleted-file.md) | A repair went to a file that had been deleted | Fixed |
 | [storage-1382](bugs/storage-1382-a-refilled-node-may-report-false-damage.md) | With object storage, a refilled node reported damage that it did not have | Fixed |
+| [testing-1632](bugs/testing-1632-the-checker-demanded-partial-totals-after-any-migration.md) | The Go checker demanded partial totals after any migration | Open |
 
 ## How to read an entry
 
