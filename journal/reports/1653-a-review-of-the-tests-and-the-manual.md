@@ -6,13 +6,13 @@ No answer was wrong, and nothing was lost that a promise covers. It found [opera
 
 ## The tests
 
-They were read, and not run.
+They were read. Only the failing seed of promises-1412 was run.
 
 | Change | Judgement |
 |---|---|
 | [storage-1364](../bugs/storage-1364-a-checkpoint-without-its-receipt.md) | The old check was wrong. A log is cleared no earlier than the write that stores the topology, and a start then ignores the checkpoint. The exception needs both a node without the replica and that very entry in the cleared log, so a log that is cleared for a copy does not get it |
 | [promises-1410](../bugs/promises-1410-a-drill-took-a-resent-confirmation-for-no-pause.md) | As strict: the status takes the pause from the ledger's state, and the wait fails at a timeout. That the failed run sent its confirmation twice is only inferred. Neither check sends a payment to see it refused |
-| Two expected failures in `processes/upgrade.rs` are deleted | Only `./test.sh compat` takes their place, and **CI does not run it.** There no test has two real releases serve together |
+| Two expected failures in `processes/upgrade.rs` are deleted | Fair, since both asked release 9 to serve beside an earlier one. But only `./test.sh compat` takes their place, and **CI does not run it,** so no test there has two real releases serve together |
 | The expected failure of [liveness-1363](../bugs/liveness-1363-a-lone-site-logs-more-than-it-needs.md) is deleted | Stricter: that script must now pass, with its limit and seeds |
 | The naive ledger and the random runs | Runs without caps are judged as before. The new runs with caps repeat no operator's command, and take the ledger's word for which it left undecided |
 | The simulator's coverage leaves out the caps' paths | The new test of 200 seeds requires them |
@@ -21,7 +21,13 @@ They were read, and not run.
 | The codec's frozen block is new, and its columns are never empty | No release has that format, and the packer leaves empty columns out |
 | The execution pool's test has other loads | It follows a changed threshold, and is no fault test |
 | Three plants have new anchors | They plant the same bugs |
-| The proofs, the offers, the concurrency limit, the standby's restrictions, the console and the lint | Stricter |
+| The expected failures of security-893, 911, 931 and 965 | They must now pass, with the same demands. That of 931 is now one run on real processes, in place of a script. Those of 911 and 965 are still ignored, so CI runs neither |
+| Tests and the guide's test replace a machine with two operators | They follow a stricter rule, which the changelog names, and also require the first refusal |
+| The naive ledger, for ledger-1610 | Sound. That no member passes its cap is still judged from the balances alone |
+| The Go checker, for testing-1632 | Sound. Totals without the flag must be exact, and only the same cut-off may have it |
+| promises-1412, the revocation | The old setup raced a handover of the grant. The assertions are the same |
+| promises-1412, the checkpoints | The check of the fallbacks and the 8 s are the same. Seed 1 fails in the setup, beside healthy replicas, and a log without commands does put its checkpoint off. That this log had none is inferred, and the script does not require it before it sends a transfer |
+| The proofs, the offers, the concurrency limit, the standby's restrictions, the alerts' metrics, the console and the lint | Stricter |
 | All others | Moved code, or new fields |
 
 ## The documents
@@ -41,6 +47,8 @@ Four callers paid about 140 times a second over HTTP, and often connected anew. 
 | A planned move to emptied machines | `promote`, once | Of 42,392 transfers in all, only those four are missing. The manual did not say that `install` refuses the old files after a loss |
 | From release 9 to the patched 10, with one machine back and forward, and then a planned move | `upgrade`, twice | All 4,763 are there. The switch was refused while one machine of the standby was older. Afterwards release 9 was refused by a node's, the witness's and the standby's disk |
 
+A replacement under the two-person rule, without load, was refused twice to one operator, and made for a second.
+
 One planned move was refused twice, rightly, because the reviewer had revoked the certificate that the standby was using. It waited two minutes each time, and `standby status` went on saying `following`.
 
-Relays, the two-person rule, a restore across the change of root, and a move back onto kept archives were not tried.
+Relays, those procedures under the two-person rule, a restore across the change of root, and a move back onto kept archives were not tried.
