@@ -288,11 +288,12 @@ fn the_alerts_and_the_dashboard_use_metrics_that_exist_and_each_alert_links_to_t
     serde_json::from_str::<Value>(dashboard).unwrap();
     let (dir, mut metrics) = (TestDir::new(), String::new());
     dir.succeed("lab up --dir . --sample 10 --standby");
+    dir.succeed("members set-cap 1 --cap 100 --cluster lab.json");
     eventually(|| {
         // A member has counters once it has connected.
         let _ = https_once(&dir.cluster(), member(1), "a1", "GET /livez", "");
         metrics = get(&dir, "a1", "/metrics").1;
-        ["duty=", "member=", "machine="].iter().all(|label| metrics.contains(label))
+        ["duty=", "member=", "machine=", "member_low{"].iter().all(|label| metrics.contains(label))
     });
     let words = [rules, dashboard]
         .into_iter()
