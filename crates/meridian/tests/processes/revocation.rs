@@ -578,11 +578,17 @@ fn a_node_takes_nothing_from_a_key_with_its_own_name() {
     assert_eq!((greeted.is_ok(), &status.unwrap().1["topology_version"]), (false, &json!(0)));
 }
 
+/// Site B has a transfer that site A lacks, and the witness has no room for it. So the grant is never handed over.
 #[test]
 fn a_revocation_does_not_succeed_while_the_nodes_that_missed_it_serve() {
-    let dir = TestDir::with_lab();
+    let dir = TestDir::new();
+    dir.succeed("lab up --dir . --sample 10 --witness-space-mib 0");
     dir.succeed("evict a --cluster lab.json");
     dir.succeed("lab cut a:b --dir .");
+    let id = uuid::Uuid::new_v4();
+    dir.succeed(&format!(
+        "transfer --id {id} --debit 1 --credit 2 --amount 1 --site b --timeout 60 --cluster lab.json"
+    ));
     dir.succeed("lab cut b:witness --dir .");
     let status = || https(&dir.cluster(), member(1), "a1", "GET /v1/status", &Value::Null).unwrap();
     until(|| status().1["mode"] == "unavailable");
