@@ -3,10 +3,11 @@
 
 use node::{Message, Time};
 use replication::{LogId, Site};
+use service::{Call, Caller};
 
 use super::degraded::cut_off_site_b;
 use super::fallbacks::{catch_up_in_part, hold_first_partition, lose_site_a_once_site_b_is_uneven};
-use super::helpers::{P0, P1, append};
+use super::helpers::{P0, P1, REACH_WITHIN, append};
 use super::scripts;
 use crate::failure::check;
 use crate::invariants::group;
@@ -196,12 +197,20 @@ fn follow(world: &mut World) -> Vec<LogId> {
 }
 
 /// Waits until site B has replaced its checkpoints of the second partition this many times.
+///
+/// A log without commands rightly takes no checkpoint, and the load may debit none of that partition's accounts.
 fn await_checkpoints(world: &mut World, count: usize) {
     for _ in 0..count {
         let (last, replicas) = (world.invariants.reference(P1).last_index(), world.replicas_of(P1));
-        world.reach("site B has replaced its checkpoints", |world| {
+        let is_replaced = |world: &World| {
             (replicas & B).iter().all(|it| world.disk(it.into()).checkpoint_index(group(P1)) > last)
-        });
+        };
+        if !world.run_until(REACH_WITHIN / 2, is_replaced) {
+            let transfer = world.clients.workload.probe_transfer(P1);
+            world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
+            world.run_until(REACH_WITHIN / 2, is_replaced);
+        }
+        world.require("site B has replaced its checkpoints", is_replaced(world));
     }
 }
 
