@@ -260,7 +260,8 @@ func (v *Verdict) judgeStepsInCutoffs() {
 			}
 		}
 		// This traffic takes its first cut-off after the switch, and only that one may lack earlier debits and credits.
-		isPartial := c.Got.Cutoff == 1 && len(v.byKind["migrate"]) > 0
+		// It must then say so. It lacks none if the older program has counted them too.
+		isPartial := c.Details.IsPartial && c.Got.Cutoff == 1 && len(v.byKind["migrate"]) > 0
 		matches := func(due, it Totals) bool {
 			if isPartial {
 				due.Debits, due.Credits = min(due.Debits, it.Debits), min(due.Credits, it.Credits)
