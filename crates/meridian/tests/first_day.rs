@@ -486,10 +486,14 @@ fn machines_are_replaced_added_and_removed_as_the_guide_says() {
     };
 
     await_status(&admin, &is_whole);
+    assert_eq!(admin.run("certs issue --operator bob --role cluster").0, 0);
     for (place, host) in [(4, 15), (6, 17)] {
         admin.processes[place].kill().and_then(|()| admin.processes[place].wait()).unwrap();
         let name = MACHINES[place];
-        bring_in(&mut admin, name, &format!("replace {name} --at {network}.{host}"));
+        let replace = format!("replace {name} --at {network}.{host}");
+        let (status, report) = admin.run(&format!("machines {replace}"));
+        assert!(status == 1 && report.to_string().contains("a second operator"), "{report}");
+        bring_in(&mut admin, name, &format!("{replace} --as bob"));
     }
     bring_in(&mut admin, "b4", &format!("add b4 --site b --at {network}.8"));
     assert_eq!(admin.run("machines remove b3").0, 0);
