@@ -278,6 +278,7 @@ These ten decisions explain the system, and are best read in this order.
 - [274 A release is one script, and its package starts nothing](decisions/274-a-release-is-one-script.md)
 - [286 Watching the business](decisions/286-watching-the-business.md)
 - [1001 Old rules only replay, behind one gate in the leaders](decisions/1001-old-rules-only-replay.md)
+- [1411 The nodes judge the warnings, and the server ships without the test tools](decisions/1411-warnings-and-the-packaged-server.md)
 - [1510 One version number, in the log and on each disk](decisions/1510-one-version-in-the-log-and-on-each-disk.md)
 - [1511 Machines with a newer release are on trial while two older replicas work](decisions/1511-newer-machines-are-on-trial.md)
 - [1512 Two releases are compared by samples of simulated runs, and by a drill](decisions/1512-what-compat-compares.md)
@@ -475,6 +476,7 @@ These patches are not part of the product.
 - [Other rules for the clocks](experiments/stricter-clocks/README.md)
 - [Less power for one operator](experiments/one-operator/README.md)
 - [The witness permits contact with the other site](experiments/witness-permits-contact/README.md)
+- [Switches for the pace, the front and the store](experiments/pace-switches/README.md)
 - [Storage faults under load](experiments/storage-faults/README.md)
 
 ## Bugs
@@ -916,6 +918,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [promises-946](bugs/promises-946-the-plants-failed-behind-a-link.md) | The planted bugs could not run if `target` was a symbolic link | Fixed |
 | [promises-780](bugs/promises-780-a-slow-bench-passed.md) | `meridian bench` passed however slow its transfers were | Fixed |
 | [promises-1181](bugs/promises-1181-four-plants-escape-their-scripts.md) | Four planted bugs escape their scripts | Open |
+| [promises-1412](bugs/promises-1412-two-tests-relied-on-luck.md) | Two fault tests relied on luck to reach their situation | Fixed |
 | [promises-1410](bugs/promises-1410-a-drill-took-a-resent-confirmation-for-no-pause.md) | A drill took a resent confirmation for the lack of a pause | Fixed |
 | [promises-1451](bugs/promises-1451-a-scenario-never-lifted-its-block.md) | The Go checker's payments never lifted their block | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
@@ -1173,7 +1176,7 @@ Those that are not fixed are among the [known issues](../README.md#known-issues)
 | [storage-1380](bugs/storage-1380-a-gap-closed-over-records-that-were-only-cached.md) | After a failed fsync, a gap closed over records that were only in the cache | Fixed |
 | [storage-1381](bugs/storage-1381-a-repair-went-to-a-deleted-file.md) | A repair went to a file that had been deleted | Fixed |
 | [storage-1382](bugs/storage-1382-a-refilled-node-may-report-false-damage.md) | With object storage, a refilled node reported damage that it did not have | Fixed |
-| [testing-1632](bugs/testing-1632-the-checker-demanded-partial-totals-after-any-migration.md) | The Go checker demanded partial totals after any migration | Open |
+| [promises-1632](bugs/promises-1632-the-checker-demanded-partial-totals-after-any-migration.md) | The Go checker demanded partial totals after any migration | Fixed |
 
 ## How to read an entry
 

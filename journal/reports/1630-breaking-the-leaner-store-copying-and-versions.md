@@ -2,7 +2,7 @@
 
 A model that wrote none of this code read the changes since `c4baa6b2`, and then aimed faults at them on real processes.
 It found no loss, no wrong answer and no crash. It found [one bug in the trust of roots](../bugs/security-1631-an-earlier-ca-pem-brought-a-retired-root-back.md),
-and [one false alarm of the Go checker](../bugs/testing-1632-the-checker-demanded-partial-totals-after-any-migration.md).
+and [one false alarm of the Go checker](../bugs/promises-1632-the-checker-demanded-partial-totals-after-any-migration.md).
 
 The programs were debug builds of `6d8b9c28`, the later ones with the fix of that bug, on an overloaded machine. Later commits were not tested, and nothing here measures speed.
 

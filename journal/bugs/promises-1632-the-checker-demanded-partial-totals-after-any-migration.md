@@ -1,6 +1,6 @@
-# testing-1632: The Go checker demanded partial totals after any migration
+# promises-1632: The Go checker demanded partial totals after any migration
 
-**Status:** Open. The ledger's answer was right.
+**Status:** Fixed in the checker.
 
 ## How it showed
 `payments-upgrade -older meridian-aa855f65 -seed 1630` broke the rule that a cut-off's totals add up, at cut-off 1. Every figure equalled the checker's own.
