@@ -371,6 +371,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1201 Where the time went, before the node's redesign](reports/1201-where-the-time-went.md)
 - [1203 The redesigned node at full size, beside `aa855f65`](reports/1203-the-redesigned-node-at-full-size.md)
 - [1533 Confirmed payments at full size, with more CPU to spare](reports/1533-confirmed-payments-with-slack.md)
+- [1670 A rejoin, a rolling upgrade and confirmed payments at full size](reports/1670-rejoin-upgrade-and-payments-at-full-size.md)
 
 ### Independent audits
 
