@@ -25,7 +25,7 @@ There was no time to alternate with `aa855f65`.
 Both misses came late in the catch-up, and the worst second rises with the floor's tail. That points to the one disk that all nodes share, but it was not traced. The drill's own limit is 20 ms in every second, so all three exit with 1.
 
 **Run 5, with `--confirmed`, gave no figures.** It built its backlog in about 185 s and granted the standing holds. It then ended, before the site was started, with `cannot follow the feeds: deadline has elapsed`.
-The host withheld 1.8 s. Whether the fault is the drill's or the lone site's is not known, and its answers were not checked.
+That is the generator's limit, in `testing/load/src/readers.rs`, on the wait for every feed's reader to catch up before the load begins. The host withheld 1.8 s. Whether the fault is the drill's or the lone site's is not known, and its answers were not checked.
 
 ## `drill rolling-upgrade`
 
