@@ -3,7 +3,7 @@
 # `./test.sh quick` runs a sample of the Rust tests, for use between edits.
 # `./test.sh compat` builds a second release, and checks that the two work together.
 #
-# It needs the programs that the README names. If one is missing, it says which and runs nothing.
+# It needs the programs that CONTRIBUTING.md names. If one is missing, it says which and runs nothing.
 # It downloads all other tools from the usual package registries into target/tools, so it needs no
 # root. It never skips a test. It builds once, and then runs every part, even if one fails.
 #

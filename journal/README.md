@@ -483,7 +483,7 @@ These patches are not part of the product.
 ## Bugs
 
 A review of `eb8aab4` found 62 bugs, and the reviews of their fixes found more. Each file says how the bug showed, its cause, the fix, the tests and the cost.
-Those that are not fixed are among the [known issues](../README.md#known-issues), or within [the fault model](../docs/failures.md#the-fault-model).
+Those that are not fixed are among the [known issues](../docs/known-issues.md), or within [the fault model](../docs/failures.md#the-fault-model).
 
 | Bug | What happened | Status |
 |---|---|---|

@@ -9,7 +9,7 @@ All but the last section were on that page or in the list of promises, and only 
 
 **Of 46 runs, 45 passed, none failed and one was not made.** No run was found to have lost an acknowledged transfer without a warning, or to have given a member a wrong answer.
 That is evidence, and not proof. Such runs also passed on earlier commits that had serious bugs, which [testing models](#what-testing-models-found) and [readers of the code](#bugs-that-were-found) then found.
-This commit has [known issues](../../README.md#known-issues) too, and no run showed any of them. [The list](#each-promise-on-b0e286f4) says which promises they break.
+This commit has [known issues](../../docs/known-issues.md) too, and no run showed any of them. [The list](#each-promise-on-b0e286f4) says which promises they break.
 
 To repeat the runs on one machine, which takes about two hours:
 

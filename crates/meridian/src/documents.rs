@@ -97,6 +97,8 @@ fn every_command_and_option_in_the_guides_exists() {
         "security",
         "iso20022",
         "settlement",
+        "lab",
+        "known-issues",
     ];
     for name in guides {
         for line in commands(&document(name)) {

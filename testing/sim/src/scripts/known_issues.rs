@@ -1,4 +1,4 @@
-//! Scripts that show a bug which is still open. The README lists each.
+//! Scripts that show a bug which is still open. docs/known-issues.md lists each.
 //!
 //! Each script demands the right behaviour, and its test expects it to fail with the given text.
 //! The test fails once the script passes, so whoever fixes the bug must move the script to the
