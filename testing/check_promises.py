@@ -29,6 +29,9 @@ PLANTED = [
     "payments",
     "payments-caps",
     "payments-disasters",
+    "payments-promotion",
+    "payments-day",
+    "iso20022",
     "history",
 ]
 
@@ -39,6 +42,7 @@ def parse_options():
     add("names", nargs="*", help="run only these, such as `table` or `upkeep-6`")
     add("--meridian", default=os.environ.get("MERIDIAN", HERE.parent / "target/release/meridian"))
     add("--older", type=os.path.abspath, help="a build of an earlier release, which `upgrade` needs")
+    add("--newer", type=os.path.abspath, help="a build of the next release, which `payments-rolling` needs")
     add("--dir", help="where to keep each run's output, and the records of those that fail")
     add("--seed", type=int, default=int(time.time()), help="the first run's seed, from which the rest count")
     add("--seconds", type=int, default=120, help="how long each run goes on starting new faults")
@@ -50,7 +54,7 @@ def commands(options, root, name, machines, seed):
     """Returns the command of one run, and the one that plants errors in its record."""
     here = root / f"{name}-{machines}"
     flags = ["-meridian", options.meridian, "-dir", here, "-seed", seed, "-seconds", options.seconds]
-    flags += ["-machines", machines, "-older", options.older or ""]
+    flags += ["-machines", machines, "-older", options.older or "", "-newer", options.newer or ""]
     if name == "suites":
         return [HERE.parent / "test.sh", *SUITES], None
     return [root / "blackbox", name, *flags], [root / "blackbox", "plant", "-dir", here]

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -122,12 +123,34 @@ func newClient(path string, record *Recorder, members []int, timeout time.Durati
 		if cluster.credentials(who).Cert == "" {
 			check(fmt.Errorf("%s has no certificate for member %d: see `meridian certs issue`", path, who))
 		}
-		transport := transportOf(who)
-		transport.TLSClientConfig = tlsConfig(path, cluster.credentials(who))
-		c.serials[who] = serial(transport.TLSClientConfig)
-		c.callers[who] = &http.Client{Timeout: timeout, Transport: transport}
+		line := &Line{open: func() *http.Transport {
+			transport := transportOf(who)
+			transport.TLSClientConfig = tlsConfig(path, cluster.credentials(who))
+			return transport
+		}}
+		line.Store(line.open())
+		c.serials[who] = serial(line.Load().TLSClientConfig)
+		c.callers[who] = &http.Client{Timeout: timeout, Transport: line}
 	}
 	return c
+}
+
+// A Line has one caller's connections, which can be replaced while calls are under way.
+type Line struct {
+	atomic.Pointer[http.Transport]
+	open func() *http.Transport
+}
+
+func (l *Line) RoundTrip(request *http.Request) (*http.Response, error) {
+	return l.Load().RoundTrip(request)
+}
+
+// reconnect reads every caller's certificate and roots again.
+func (c *Client) reconnect() {
+	for _, caller := range c.callers {
+		line := caller.Transport.(*Line)
+		line.Swap(line.open()).CloseIdleConnections()
+	}
 }
 
 func (c *Client) anyNode() string { return pick(c.nodes()) }
@@ -312,6 +335,8 @@ func (c *Call) request() (path, body string) {
 		return f("/v1/members/%d/position", ask.Member), ""
 	case "declines":
 		return f("/v1/members/%d/declines?limit=%d&after=%s", ask.Member, ask.PageSize, ask.Cursor), ""
+	case "holds":
+		return f("/v1/members/%d/holds?side=%s&limit=%d&after=%s", ask.Member, ask.Action, ask.PageSize, ask.Cursor), ""
 	case "open":
 		return "/v1/accounts", openingsJSON(ask)
 	case "openings":

@@ -27,9 +27,15 @@ func readDirectory(file string) *Directory {
 }
 
 func (d *Directory) reread() {
-	nodes := slices.DeleteFunc(readClusterFile(d.file).Nodes, func(it Node) bool { return it.Site == "witness" })
+	d.lock.Lock()
+	file := d.file
+	d.lock.Unlock()
+	nodes := slices.DeleteFunc(readClusterFile(file).Nodes, func(it Node) bool { return it.Site == "witness" })
 	d.lock.Lock()
 	defer d.lock.Unlock()
+	if file != d.file {
+		return
+	}
 	for _, name := range d.present {
 		address := d.addresses[name]
 		if !slices.ContainsFunc(nodes, func(it Node) bool { return it.API == address }) {
@@ -40,6 +46,14 @@ func (d *Directory) reread() {
 	for _, node := range nodes {
 		d.present, d.addresses[node.Name] = append(d.present, node.Name), node.API
 	}
+}
+
+// moveTo gives the same names the addresses in another cluster file.
+func (d *Directory) moveTo(file string) {
+	d.lock.Lock()
+	d.file = file
+	d.lock.Unlock()
+	d.reread()
 }
 
 func (d *Directory) keepCurrent() (stop func()) {

@@ -70,6 +70,7 @@ func (d *Scene) newPayments() *Payments {
 	every(400, 4, p.payInBatch)
 	every(50, 20, p.returnAnOldTransfer)
 	every(500, 1, p.blockBriefly)
+	every(300, 4, p.listHolds)
 	every(1000, 1, func() {
 		if p.isEnabled.Load() {
 			p.decide(d.client.newCutoff(), d.client.anyNode())
@@ -284,6 +285,21 @@ func (p *Payments) blockBriefly() {
 		p.decide(Call{Kind: "change", Ask: Ask{ID: p.client.newID(), Action: action, Account: oftenBlocked}}, p.client.anyNode())
 		sleep(150)
 	}
+}
+
+// listHolds reads a list's pages from alternate sites, and records them as one answer. It gives up on any refusal.
+func (p *Payments) listHolds() {
+	member := pick(sceneMembers)
+	call := Call{Kind: "holds", Who: member, Ask: Ask{Member: member, Action: pick([]string{"payer", "payee"}), PageSize: pick([]int{10, 1000})}}
+	whole := p.client.exchange(call, p.client.anyNode())
+	for page := whole; page.HTTP == 200 && page.Got.Next != ""; {
+		call.Ask.Cursor = page.Got.Next
+		if page = p.client.exchange(call, p.client.across(page.Node)); !page.final() || page.Ledger != whole.Ledger {
+			return
+		}
+		whole.HTTP, whole.Answered, whole.Details.Holds = page.HTTP, page.Answered, append(whole.Details.Holds, page.Details.Holds...)
+	}
+	p.client.note(whole)
 }
 
 // spendAllFunds takes steps one by one, at alternate sites, and each needs all that the one before has left. So each

@@ -74,6 +74,11 @@ func judge(calls []*Call, cuts []Cut) *Verdict {
 // judgeQuickly applies every rule except linearizability, which needs a search.
 func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 	v := newVerdict()
+	if slices.ContainsFunc(calls, isMessage("message", "pacs.008")) {
+		v.isScenario = true
+		return v.judgeMessages(calls)
+	}
+	v.judgeSavedBlocks(calls)
 	v.hasPayments = slices.ContainsFunc(calls, func(it *Call) bool { return it.Details != nil })
 	for _, call := range v.judgeLedgers(calls, cuts) {
 		v.byKind[call.kind()] = append(v.byKind[call.kind()], call)

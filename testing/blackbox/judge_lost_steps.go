@@ -24,7 +24,7 @@ func (v *Verdict) doubt(c *Call) *Call {
 
 // doubtSteps returns the history without the answers that a recovery warned of.
 func (v *Verdict) doubtSteps(recovery Recovery, history []*Call) []*Call {
-	since := riskBegins(recovery.Loss, recovery.ResendSince)
+	since := recovery.riskBegins()
 	for i, c := range history {
 		if c.Ledger != recovery.Old || c.Answered < since || c.Kind == "feed" {
 			continue

@@ -131,6 +131,9 @@ func (v *Verdict) judgePayments(cuts []Cut, readers ...string) *Verdict {
 	}
 	v.judgeStepsInCutoffs()
 	v.judgeListsOfDeclines()
+	v.judgeListsOfHolds()
+	v.judgeSeals()
+	v.judgeSettlements()
 	v.judgeTheSwitch()
 	v.judgeCuts(cuts)
 	v.judgeService(cuts)

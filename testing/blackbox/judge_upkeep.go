@@ -12,6 +12,7 @@ const resumesByItself = "P7: service resumes although a machine or the link stay
 const waitsForVoters = "P1: after a power loss, nothing is answered until every voter is back"
 const needsWitness = "P5: a site that reaches neither the witness nor the other site answers no transfer and no read"
 const answersNoQuestion = "P5: a site that reaches neither the witness nor the other site answers no lookup, feed or statement"
+const stopsOnEvidence = "P1: a ledger that lacks what a feed or its standby has seen answers no transfer and no read"
 const saysWhyItWaits = "status: while the cluster waits, it says so, and names an absent node"
 
 // judgeRefusal requires that a period in which the cluster must wait had transfers and reads, and that all were refused.
@@ -19,6 +20,8 @@ func (v *Verdict) judgeRefusal(cut Cut) {
 	rule, sent, reachedANode := waitsForVoters, map[string]int{}, false
 	if cut.WaitsFor == forTheWitness {
 		rule = needsWitness
+	} else if cut.WaitsFor == forANewLedger {
+		rule = stopsOnEvidence
 	}
 	payments := slices.Concat(v.byKind["post"], v.byKind["void"], v.byKind["return"], v.byKind["position"])
 	for _, c := range slices.Concat(v.byKind["transfer"], v.balanceReads(), payments) {

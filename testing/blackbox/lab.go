@@ -40,6 +40,7 @@ type Lab struct {
 	ledgerEnds            sync.Map    // for each ledger ID, when the disaster that ended it began
 	benchesUnderWay       sync.Map    // the IDs of the ledgers whose bench has had an answer, or has ended
 	isLoading             atomic.Bool // whether addLoad runs
+	isFar                 atomic.Bool // whether the standby has been promoted
 	interrupted           sync.Map    // the targets that have been stopped, paused or exchanged
 
 	needsCleanLogs bool // whether the faults give no node a reason to report an error or damage
@@ -102,7 +103,17 @@ func startLab(dir, accounts string, commandMax time.Duration, options ...string)
 	return lab
 }
 
-func (l *Lab) file() string { return filepath.Join(l.dir, "lab.json") }
+// home returns the directory of the machines that are the ledger now.
+func (l *Lab) home() string { return filepath.Dir(l.file()) }
+
+func (l *Lab) standbyFile() string { return filepath.Join(l.dir, "standby", "lab.json") }
+
+func (l *Lab) file() string {
+	if l.isFar.Load() {
+		return l.standbyFile()
+	}
+	return filepath.Join(l.dir, "lab.json")
+}
 
 func (l *Lab) data(name string) string {
 	return beside(l.file(), readClusterFile(l.file()).node(name).Data)
@@ -131,7 +142,7 @@ func (l *Lab) tryWithin(limit time.Duration, words ...string) CommandResult {
 	if len(words) > 1 && slices.Contains(strings.Fields("kill stop pause wipe add remove replace"), words[0]) {
 		l.interrupted.Store(words[1], true)
 	}
-	result := meridianWithin(limit, slices.Concat([]string{"lab"}, words, []string{"--dir", l.dir})...)
+	result := meridianWithin(limit, slices.Concat([]string{"lab"}, words, []string{"--dir", l.home()})...)
 	if result.Status != 0 {
 		l.log("failed:", fmt.Sprintf("%q", result.Stderr))
 	}
@@ -284,8 +295,9 @@ func (l *Lab) injectFaults(faults []Fault, until time.Time) {
 // close stops the lab, reports the processes that ended by themselves, and searches the logs for panics.
 func (l *Lab) close() {
 	l.do("down")
+	cleanUp()
 	l.require(len(l.processes.halted) == 0, staysUp, l.processes.halted)
-	for _, log := range must(filepath.Glob(filepath.Join(l.dir, "logs", "*"))) {
+	for _, log := range slices.Concat(must(filepath.Glob(l.dir+"/logs/*")), must(filepath.Glob(l.dir+"/standby/logs/*"))) {
 		text := string(must(os.ReadFile(log)))
 		l.require(!strings.Contains(text, "panicked"), "P7: no node panics", log)
 		if !l.needsCleanLogs {

@@ -43,7 +43,7 @@ func (l *Lab) expectExits(words []string) {
 	endsTarget := slices.Contains([]string{"kill", "stop", "wipe", "replace", "remove"}, words[0])
 	for name, pid := range p.watched {
 		if !isRunning(pid) {
-			log, _ := os.ReadFile(filepath.Join(l.dir, "logs", name+".log"))
+			log, _ := os.ReadFile(filepath.Join(l.home(), "logs", name+".log"))
 			p.halted = append(p.halted, fmt.Sprintf("%s, before %d: ...%s", name, now(), tail(string(log))))
 			delete(p.watched, name)
 		} else if endsAll || endsTarget && covers(words[1], name) {

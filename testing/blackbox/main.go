@@ -57,6 +57,7 @@ var (
 	dir         = flag.String("dir", "", "the directory for the record, which is never deleted (default: a new temporary one)")
 	program     = flag.String("meridian", "../../target/release/meridian", "the program under test")
 	older       = flag.String("older", "", "for upgrade: the program of an earlier release")
+	newer       = flag.String("newer", "", "for payments-rolling: the program of the next release")
 	seed        = flag.Uint64("seed", uint64(time.Now().Unix()), "the random seed that chooses the faults")
 	load        = flag.Int("load", 1000, "transfers a second that `meridian bench` adds to a lab, or 0")
 	seconds     = flag.Int("seconds", 180, "how long the traffic lasts, and new faults are started")

@@ -160,22 +160,27 @@ func (it Planting) plantIn(record *EditedRecord) (err error) {
 	return nil
 }
 
-// plant plants each error in turn, and reports whether all were caught. It uses paymentPlantings for a record of payments,
-// historyPlantings for one of `history`, scenarioPlantings for another scenario's, upgradePlantings for an upgrade's, recoveryPlantings if a recovery in the record lost something, and plantings
-// otherwise. If an error has no place in the record, the others are still tried, and the program then ends with status 2.
+// plant plants each error that suits the kind of record in turn, and reports whether all were caught.
+// If an error has no place in the record, the others are still tried, and the program then ends with status 2.
 func plant(calls []*Call, cuts []Cut) bool {
 	clean := judgeQuickly(calls, cuts)
 	if len(clean.broken) > 0 {
 		return clean.print()
 	}
 	for rule := range clean.judged {
-		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings, scenarioPlantings, upgradePlantings, paymentPlantings, lostPaymentPlantings, capPlantings, historyPlantings), func(it Planting) bool { return it.rule == rule }) {
+		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings, scenarioPlantings, upgradePlantings, paymentPlantings, lostPaymentPlantings, capPlantings, historyPlantings, dayPlantings, promotionPlantings, messagePlantings), func(it Planting) bool { return it.rule == rule }) {
 			fmt.Println("No error is planted for the rule", rule)
 			return false
 		}
 	}
 	plantings := plantings
-	if clean.hasPayments && len(clean.byKind["recover"]) > 0 {
+	if len(clean.byKind["message"]) > 0 {
+		plantings = messagePlantings
+	} else if clean.judged[savedBlockIsKept] > 0 {
+		plantings = promotionPlantings
+	} else if len(clean.byKind["seal"]) > 0 {
+		plantings = dayPlantings
+	} else if clean.hasPayments && len(clean.byKind["recover"]) > 0 {
 		plantings = lostPaymentPlantings
 	} else if clean.controls != nil {
 		plantings = capPlantings

@@ -96,6 +96,18 @@ var paymentPlantings = []Planting{
 		page := p.edit("declines", func(c *Call) bool { return c.HTTP == 200 && len(c.Details.Declines) > 0 }).Details
 		page.Declines = page.Declines[1:]
 	}},
+	{holdsAreListed, func(p *EditedRecord) { // A list lacks the holds that never end.
+		p.edit("holds", func(c *Call) bool {
+			return c.HTTP == 200 && slices.ContainsFunc(c.Details.Holds, func(it OpenHold) bool {
+				hold := p.clean.payments[it.Transfer]
+				return hold.step(1) == nil && hold.steps[0].acked < c.Sent
+			})
+		}).Details.Holds = nil
+	}},
+	{holdsAreListed, func(p *EditedRecord) { // It has a hold that was opened only afterwards.
+		c := p.edit("holds", func(c *Call) bool { return c.HTTP == 200 && len(c.Details.Holds) > 0 })
+		c.Sent, c.Answered = 0, 0
+	}},
 	{waitsForTheSwitch, func(p *EditedRecord) { c := p.edit("return", isLast); c.HTTP, c.Got.Reason = 400, "not_enabled" }},
 }
 

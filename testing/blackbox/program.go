@@ -23,7 +23,13 @@ const commandMax = 10 * time.Minute
 // Whether an upgrade has yet to install the program under test.
 var runsOlder atomic.Bool
 
+// Whether an upgrade without a stop has installed the release after the one under test.
+var runsNewer atomic.Bool
+
 func installed() string {
+	if runsNewer.Load() {
+		return *newer
+	}
 	if runsOlder.Load() {
 		return *older
 	}

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
@@ -103,6 +104,7 @@ type Got struct {
 	Ledger          string            `json:"ledger,omitempty"`
 	Loss            string            `json:"loss,omitempty"`
 	ResendSince     string            `json:"resend_since,omitempty"`
+	SavedAtStandby  bool              `json:"saved_at_standby,omitempty"`
 	Results         []json.RawMessage `json:"results,omitempty"`
 }
 
@@ -159,7 +161,7 @@ func (e Entry) subject() key {
 	return key{false, e.ID}
 }
 
-// Recovery describes one run of `meridian recover`, and what it said may be lost.
+// Recovery describes one run of `meridian recover` or `meridian standby promote`, and what it said may be lost.
 type Recovery struct {
 	Old, New string   // ledger IDs
 	Lost     []string // machines
@@ -172,7 +174,11 @@ type Recovery struct {
 	WasNormalUntilCut bool
 	// When the operator began to end the pause of payments. It is 0 if nothing was lost, or if that is not known.
 	PausedUntil int64 `json:",omitempty"`
+	// The time that a standby's promotion named, which is more exact than what the members are told.
+	KeptBefore string `json:",omitempty"`
 }
+
+func (r Recovery) riskBegins() int64 { return riskBegins(r.Loss, cmp.Or(r.KeptBefore, r.ResendSince)) }
 
 // riskBegins returns the time from which an acknowledged call may be missing.
 func riskBegins(loss, resendSince string) int64 {
@@ -201,6 +207,7 @@ type Cut struct {
 const (
 	forTheWitness = "the witness"
 	forVoters     = "voters"
+	forANewLedger = "a new ledger"
 )
 
 // The HTTP statuses that are allowed with each outcome of a transfer.

@@ -33,18 +33,19 @@ type Leg struct {
 // Details has the rest of an answer, under the API's names. Only the traffic of payments records it.
 type Details struct {
 	Terms
-	Step        int      `json:"step,omitempty"`
-	Expires     string   `json:"expires,omitempty"`
-	State       string   `json:"state,omitempty"`
-	Steps       []Step   `json:"steps,omitempty"`
-	Returned    int64    `json:"returned,string,omitempty"`
-	Held        int64    `json:"held,string,omitempty"`
-	Available   int64    `json:"available,string,omitempty"`
-	Notices     []Notice `json:"notices,omitempty"`
-	Declines    []Notice `json:"declines,omitempty"`
-	ListedAfter string   `json:"listed_after,omitempty"`
-	Totals      []Totals `json:"positions,omitempty"`
-	IsPartial   bool     `json:"totals_partial,omitempty"`
+	Step        int        `json:"step,omitempty"`
+	Expires     string     `json:"expires,omitempty"`
+	State       string     `json:"state,omitempty"`
+	Steps       []Step     `json:"steps,omitempty"`
+	Returned    int64      `json:"returned,string,omitempty"`
+	Held        int64      `json:"held,string,omitempty"`
+	Available   int64      `json:"available,string,omitempty"`
+	Notices     []Notice   `json:"notices,omitempty"`
+	Declines    []Notice   `json:"declines,omitempty"`
+	Holds       []OpenHold `json:"holds,omitempty"`
+	ListedAfter string     `json:"listed_after,omitempty"`
+	Totals      []Totals   `json:"positions,omitempty"`
+	IsPartial   bool       `json:"totals_partial,omitempty"`
 }
 
 type Step struct {
@@ -69,6 +70,13 @@ type Notice struct {
 	Reference string `json:"reference,omitempty"`
 	Cutoff    int    `json:"cutoff,string,omitempty"`
 	Time      string `json:"time"`
+}
+
+// An OpenHold is an item of a member's list of holds.
+type OpenHold struct {
+	Transfer string `json:"transfer"`
+	Account  uint64 `json:"account,string"`
+	Amount   int64  `json:"amount,string"`
 }
 
 // Totals is a member's position in a cut-off.

@@ -40,6 +40,16 @@ var scenarios = []struct {
 	{"payments-caps", "the same traffic under net debit caps and stopped debits, amid the faults of `payments`", staged(capTraffic, mixedFaults)},
 	{"payments-upgrade", "the same traffic, amid the faults and the steps of `upgrade`", paymentsAcrossAnUpgrade},
 	{"payments-disasters", "the same traffic, amid disaster recoveries and backups, which are then restored", staged(paymentTraffic, disastersAndBackups)},
+	{"payments-handover", "the same traffic, while one site serves alone and is then destroyed", staged(paymentTraffic, rollingDisasters)},
+	{"payments-vouch", "the same traffic, while operators vouch for the disks to end a wait", staged(paymentTraffic, vouches)},
+	{"payments-promotion", "the same traffic, while the region is destroyed and the standby is promoted", staged(standbyTraffic, aroundAPromotion(loseTheRegion))},
+	{"payments-move", "the same traffic, while the ledger is moved to the standby on purpose", staged(standbyTraffic, aroundAPromotion(moveOnPurpose))},
+	{"payments-cursors", "the same traffic, while every disk goes back, and the members' cursors must stop the ledger", staged(paymentTraffic, cursorsProveALoss)},
+	{"payments-standby", "the same, but only the standby can stop it, and is then promoted", staged(standbyTraffic, aroundAPromotion(standbyProvesALoss))},
+	{"payments-rolling", "the same traffic and faults, while the next release is installed without a stop", upgradeWithoutAStop},
+	{"payments-authority", "the same traffic and faults, while the authority's root and every certificate are replaced", staged(paymentTraffic, newAuthority)},
+	{"payments-day", "the faults of `payments`, while cut-offs are sealed and then settled", staged(dayTraffic, mixedFaults)},
+	{"iso20022", "four banks pay with ISO 20022 messages, while nodes, relays and gateways fail", payWithMessages},
 	{"history", "old records are only in object stores, which are stopped, slowed and wiped while nodes fail", staged(historyTraffic, failingStores)},
 	{"short", "one power loss, one cut without the witness, and one killed leader", staged(denseTraffic, short)},
 }
@@ -81,6 +91,8 @@ type Scene struct {
 	answered []Ask // every transfer, in the order of its first answer
 
 	beforeFinalReads func() // the traffic's own last calls, if it has any
+	afterFinalReads  func() // what it does to the ledger once the record is complete, if anything
+	feedsAreOff      atomic.Bool
 	hasBackups       bool
 }
 
@@ -122,6 +134,9 @@ func staged(traffic Traffic, faults func(*Scene)) func() bool {
 			d.gaveUp.Store(d.settled.Load() < from)
 		}
 		if d.conclude(traffic); !isStuck && !d.gaveUp.Load() {
+			if d.afterFinalReads != nil {
+				d.afterFinalReads()
+			}
 			d.client.verify("last", traffic.verifyMax)
 			d.requireNormal()
 		}
@@ -192,8 +207,14 @@ func (d *Scene) conclude(traffic Traffic) {
 
 // listenTo follows these members' live feeds for the whole run.
 func (d *Scene) listenTo(members ...int) {
+	beforeEachStream := func() (hasGivenUp bool) {
+		for d.feedsAreOff.Load() && !d.gaveUp.Load() {
+			sleep(20)
+		}
+		return d.gaveUp.Load()
+	}
 	for _, member := range members {
-		d.readers.Go(func() { d.client.listen(member, d.gaveUp.Load) })
+		d.readers.Go(func() { d.client.listen(member, beforeEachStream) })
 	}
 }
 
