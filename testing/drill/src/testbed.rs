@@ -12,8 +12,8 @@ use client::{Client, ImportSummary};
 use config::Cluster;
 use lab::{Lab, Machine, Meter, Roster, Target, Watch};
 use load::{
-    Generators, Job, Load, Pace, Population, Protocol, Recording, Shape, SharedSettings, Stream,
-    Workload,
+    Generators, Job, Load, Pace, Population, Protocol, Readers, Recording, Shape, SharedSettings,
+    Stream, Workload,
 };
 use model::Opening;
 use service::Caller;
@@ -54,6 +54,7 @@ pub struct Testbed {
     pub(crate) population: Population,
     pub(crate) load: Load,
     pub(crate) other_generators: Generators,
+    pub(crate) readers: Option<Readers>,
     pub(crate) watch: Watch,
     /// `None` for a cluster on other machines.
     pub(crate) lab: Option<Lab>,
@@ -97,6 +98,7 @@ impl Testbed {
             },
             cluster: cluster.clone(),
             other_generators: Generators::default(),
+            readers: None,
             load_time: started.elapsed(),
             load: Load::new(cluster, population.clone(), protocol, Recording::On(history))?,
             watch: Watch::start(cluster)?,
@@ -122,6 +124,21 @@ impl Testbed {
     pub(crate) fn workload(&self) -> Workload {
         Workload::new(self.population.clone(), self.settings.seed, self.settings.rate)
             .share(self.other_generators.share())
+    }
+
+    /// The pace of a stream that sends this many new transfers a second on schedule.
+    pub(crate) fn pace(&self, rate: u64) -> Pace {
+        let Settings { shape, protocol, .. } = self.settings;
+        let pace = if self.lab.is_some() { Pace::open_loop } else { Pace::on_own_machine };
+        pace(Pace::equivalent_rate(rate, shape, protocol)).with_payees(shape.confirmed)
+    }
+
+    /// Makes every bank follow its feed from the beginning, unless it does already.
+    pub(crate) fn follow_feeds(&mut self) -> Result<()> {
+        if self.readers.is_none() {
+            self.readers = Some(Readers::connect(&self.cluster, &self.load)?);
+        }
+        Ok(())
     }
 
     /// Call this before killing `target`, so that its resource usage is read and its exit is not

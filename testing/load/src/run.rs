@@ -32,6 +32,10 @@ impl Clock {
     pub fn now(self) -> Time {
         self.time(Instant::now())
     }
+
+    pub fn ago(self, span: Duration) -> Time {
+        self.0.elapsed().saturating_sub(span).into()
+    }
 }
 
 pub enum Recording {
@@ -152,7 +156,7 @@ impl Load {
     /// Returns the time from acknowledgement to feed, for a sample of the credits in the last
     /// `span`.
     pub fn feed_lags(&self, span: Duration) -> Latencies {
-        let since = Time::from(self.clock.0.elapsed().saturating_sub(span));
+        let since = self.clock.ago(span);
         lock(&self.history).as_ref().map(|history| history.feed_lags(since)).unwrap_or_default()
     }
 

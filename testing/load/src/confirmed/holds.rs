@@ -110,11 +110,12 @@ impl Holds {
         self.ended_in_feed += after[2] - before[2];
     }
 
-    fn figures(&self) -> HoldFigures {
+    fn figures(&self, since: Time) -> HoldFigures {
         let timed = || self.by_id.values().filter(|it| it.is_timed);
+        let recent = || timed().filter(|it| it.hold.sent >= Some(since));
         HoldFigures {
-            to_payees_feed: timed().filter_map(|it| it.hold.time()).collect(),
-            post_to_payers_feed: timed().filter_map(|it| it.post.time()).collect(),
+            to_payees_feed: recent().filter_map(|it| it.hold.time()).collect(),
+            post_to_payers_feed: recent().filter_map(|it| it.post.time()).collect(),
             open_max: self.open_max,
             expired_though_prompt: timed().filter(|it| it.was_answered_too_late).count() as u64,
         }
@@ -137,7 +138,9 @@ impl Load {
         self.with_history(|it| it.holds.granted - it.holds.ended_in_feed).unwrap_or_default()
     }
 
-    pub fn hold_figures(&self) -> HoldFigures {
-        self.with_history(|history| history.holds.figures()).unwrap_or_default()
+    /// The times are those of the holds that were sent in the last `span`.
+    pub fn hold_figures(&self, span: Duration) -> HoldFigures {
+        let since = self.clock.ago(span);
+        self.with_history(|history| history.holds.figures(since)).unwrap_or_default()
     }
 }
