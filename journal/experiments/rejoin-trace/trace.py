@@ -71,17 +71,20 @@ def main() -> None:
         now, counts, holds = threads(lab), counters(), sizes(lab)
         written: Counter[str] = Counter()
         ticks: Counter[str] = Counter()
+        busiest = (0, "")
         for task, (name, dirtied, used) in now.items():
             _, old_dirtied, old_used = before.get(task, (name, 0, 0))
             written[name] += dirtied - old_dirtied >> 20
             ticks[name[0]] += used - old_used
+            busiest = max(busiest, (used - old_used, name))
         d = [new - old for new, old in zip(counts, counted)]
         syncs, times[:] = sorted(times) or [0], []
         print(
             f"T {int(time.time()) - 1} sync {syncs[len(syncs) // 2] * 1e3:.1f}/{syncs[-1] * 1e3:.0f}",
             f"w{d[6] >> 11} r{d[2] >> 11} d{d[13] >> 11}/{d[11]}/{d[14]} f{d[15]}/{d[16]}",
             f"cpu{ticks['a'] // 100}+{ticks['b'] // 100} sys{d[19] // 100} idle{(d[20] + d[21]) // 100} st{d[24]}",
-            *(f"{name}{mib}" for name, mib in written.most_common(5) if mib >= 25),
+            f"({busiest[1]} {busiest[0]}%)",
+            *(f"{name}{mib}" for name, mib in written.most_common(6) if mib >= 30),
             *(f"[{it}{holds[it] - held[it] >> 20}]" for it in held if held[it] - holds[it] > 60 << 20),
             flush=True,
         )
