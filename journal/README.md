@@ -742,7 +742,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-1361](bugs/liveness-1361-sidelining-put-off-an-eviction.md) | Sidelining put off the eviction of a site whose every disk was slow | Fixed |
 | [liveness-1362](bugs/liveness-1362-an-iso-20022-inbox-falls-behind.md) | An ISO 20022 inbox can fall behind under repeated faults | Open |
 | [liveness-1363](bugs/liveness-1363-a-lone-site-logs-more-than-it-needs.md) | A lone site with little load logs more than it needs | Fixed |
-| [liveness-1413](bugs/liveness-1413-a-rejoin-with-payments-did-not-finish.md) | A rejoin with payments did not finish | Open |
+| [liveness-1413](bugs/liveness-1413-a-rejoin-with-payments-did-not-finish.md) | A rejoin with payments did not finish | Fixed |
 | [liveness-1531](bugs/liveness-1531-a-lone-site-ran-too-few-calls.md) | A lone site ran too few calls at a time | Fixed |
 | [liveness-1532](bugs/liveness-1532-a-live-feed-stayed-with-a-former-replica.md) | A live feed could stay with a replica that no longer answered | Fixed |
 | [storage-1364](bugs/storage-1364-a-checkpoint-without-its-receipt.md) | A replica that was moving away took a checkpoint without its receipt | The check was wrong |
