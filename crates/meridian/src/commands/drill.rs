@@ -35,7 +35,8 @@ pub struct Args {
     #[arg(long, default_value = "b")]
     #[arg(value_parser = PossibleValuesParser::new(["a", "b"]).try_map(|name| name.parse::<Target>()))]
     site: Target,
-    /// How many transfers that site misses before it rejoins
+    /// How many transfers that site misses before it rejoins. With --feeds or --confirmed they are
+    /// sent at --rate, and otherwise faster
     #[arg(long, value_name = "N", default_value_t = 24_000_000)]
     behind: u64,
     /// The highest rate that the cluster can sustain. The `overload` drill sends twice this rate,
