@@ -1,0 +1,17 @@
+# A trace of a rejoin
+
+`run.sh` runs a drill until the site is back. `trace.py` prints a line for each second among the drill's own.
+
+```sh
+./run.sh target/release/meridian /tmp/trace rejoin
+```
+
+| Field | Is |
+|---|---|
+| `sync` | A bare fsync's median and maximum, in ms |
+| `w`, `r` | MiB written to `/dev/vda`, and read |
+| `d`, `f` | Discards as MiB, requests and ms. Flushes as requests and ms |
+| `cpu`, `sys`, `idle`, `st` | Cores of site A and site B, in the kernel, and idle. Stolen ticks |
+| `(a.NAME 50%)` | The busiest thread |
+| `b.copy80` | MiB that a site's threads of that name have dirtied |
+| `[a.log-800]` | MiB by which those folders have shrunk |
