@@ -1,4 +1,4 @@
-"""Runs a command that makes a lab in LAB, and prints what the disk and the nodes' threads did in each second.
+"""Runs a command that makes a lab in LAB, and prints each second's work of the disk and threads.
 
 usage: trace.py LAB COMMAND...
 """
@@ -80,9 +80,11 @@ def main() -> None:
         d = [new - old for new, old in zip(counts, counted)]
         syncs, times[:] = sorted(times) or [0], []
         print(
-            f"T {int(time.time()) - 1} sync {syncs[len(syncs) // 2] * 1e3:.1f}/{syncs[-1] * 1e3:.0f}",
+            f"T {int(time.time()) - 1}",
+            f"sync {syncs[len(syncs) // 2] * 1e3:.1f}/{syncs[-1] * 1e3:.0f}",
             f"w{d[6] >> 11} r{d[2] >> 11} d{d[13] >> 11}/{d[11]}/{d[14]} f{d[15]}/{d[16]}",
-            f"cpu{ticks['a'] // 100}+{ticks['b'] // 100} sys{d[19] // 100} idle{(d[20] + d[21]) // 100} st{d[24]}",
+            f"cpu{ticks['a'] // 100}+{ticks['b'] // 100}",
+            f"sys{d[19] // 100} idle{(d[20] + d[21]) // 100} st{d[24]}",
             f"({busiest[1]} {busiest[0]}%)",
             *(f"{name}{mib}" for name, mib in written.most_common(6) if mib >= 30),
             *(f"[{it}{holds[it] - held[it] >> 20}]" for it in held if held[it] - holds[it] > 60 << 20),
