@@ -3,6 +3,7 @@
 usage: trace.py LAB COMMAND...
 """
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -38,10 +39,8 @@ def sizes(lab: str) -> Counter[str]:
         kind = next((it for it in parts if it in ("log", "wal", "fallback", "checkpoints")), None)
         site = next((it[0] for it in parts if it in ("a1", "a2", "a3", "b1", "b2", "b3", "witness")), None)
         for name in files if kind and site else ():
-            try:
+            with contextlib.suppress(OSError):
                 total[f"{site}.{kind[:3]}"] += os.stat(f"{folder}/{name}").st_size
-            except OSError:
-                pass
     return total
 
 
@@ -77,7 +76,7 @@ def main() -> None:
             written[name] += dirtied - old_dirtied >> 20
             ticks[name[0]] += used - old_used
             busiest = max(busiest, (used - old_used, name))
-        d = [new - old for new, old in zip(counts, counted)]
+        d = [new - old for new, old in zip(counts, counted, strict=False)]
         syncs, times[:] = sorted(times) or [0], []
         print(
             f"T {int(time.time()) - 1}",
