@@ -50,7 +50,7 @@ impl Statement {
 }
 
 pub(crate) struct Statements {
-    notary: Notary,
+    pub notary: Notary,
     pub ledger: Uuid,
     /// The witness's name, which no change of machines alters.
     pub witness: String,

@@ -91,7 +91,7 @@ pub use serial::Serial;
 pub use sightings::{Sighting, Sightings};
 pub use signature::{DocumentSigner, DocumentVerifier};
 pub use size::Size;
-pub use standby::{Closure, Standby};
+pub use standby::{Closure, Standby, Succession};
 pub use tls::anonymous_api_tls;
 pub use trust::Trust;
 pub use two_person::{CONFIRM_WITHIN, TwoPersonRule};

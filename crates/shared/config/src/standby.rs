@@ -9,7 +9,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{Policy, Stamp, Versioned, note};
+use crate::{Policy, Signed, Stamp, Versioned, note};
 
 /// A ledger's latest standby. Of two copies the greater is right: a later standby has a greater ID, and
 /// one that was given up stays so.
@@ -39,6 +39,15 @@ impl Standby {
         };
         note(kind, self.id, self.set, format!("{verb} the standby {}", self.id))
     }
+}
+
+/// What a standby carries from a recovered ledger to the one that it has replaced.
+#[derive(Clone, Default, Deserialize, JsonSchema, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Succession {
+    /// A data node's signed word that its ledger has replaced every earlier one.
+    #[schemars(with = "Option<serde_json::Map<String, serde_json::Value>>")]
+    pub word: Option<Signed>,
 }
 
 /// Whether a ledger answers, during and after a planned move to its standby.

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use config::{Cluster, FollowedLedger, Node, Policy};
+use config::{Cluster, FollowedLedger, Node, Policy, Succession};
 use ledger::BackupCut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -107,6 +107,10 @@ impl Stored for Followed {
 
 impl Stored for Policy {
     const NAME: &str = "policy";
+}
+
+impl Stored for Succession {
+    const NAME: &str = "succession";
 }
 
 /// Why a machine follows no further. It outlasts a restart, since the evidence may not.

@@ -10,7 +10,7 @@ use std::thread::{self, Scope, ScopedJoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use config::{Cluster, FollowedLedger, Site};
+use config::{Cluster, FollowedLedger, Site, Succession};
 use ledger::{ArchiveBatch, ArchiveOffset, MirrorImage, PartitionId, Placement};
 use service::StandbyStop;
 use store::{Identity, StandbyArchive, StandbyDir};
@@ -103,6 +103,7 @@ fn claim(data: &Path, identity: &Identity, ledger: &FollowedLedger) -> Result<St
             dir.remove(Cut::NAME)?;
             dir.remove_images()?;
             dir.remove(Halt::NAME)?;
+            dir.remove(Succession::NAME)?;
             dir.set_identity(identity)?;
             dir
         }

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::Result;
-use client::{BackupClient, Endpoint, ReportAnswer};
-use config::{Certificate, Cluster, FollowedLedger, Policy};
+use client::{BackupClient, Endpoint, KnownLedger, ReportAnswer};
+use config::{Certificate, Cluster, FollowedLedger, Policy, Succession};
 use service::{Caller, StandbyPosition, StandbyReport, Status};
 use store::StandbyDir;
 use tokio::runtime::Handle;
@@ -35,6 +35,7 @@ pub(super) struct Machine {
     state: watch::Sender<(Option<StandbyPosition>, Option<Halt>)>,
     followed: Mutex<Followed>,
     policy: Mutex<Policy>,
+    succession: Mutex<Option<Succession>>,
 }
 
 /// The ledger's data nodes, and the tasks that call them. The tasks end when this is dropped.
@@ -87,6 +88,7 @@ impl Machine {
             state: watch::Sender::new((None, halt)),
             followed: followed.into(),
             policy: Policy::load(dir.path())?.unwrap_or_else(Policy::default).into(),
+            succession: Succession::load(dir.path())?.into(),
             dir,
             via,
         }))
@@ -123,6 +125,7 @@ impl Machine {
         let mut tasks = JoinSet::new();
         for node in &nodes {
             tasks.spawn_on(self.clone().report_to(BackupClient::of_standby(node.clone())), runtime);
+            tasks.spawn_on(self.clone().carry_succession(node.clone()), runtime);
         }
         tasks.spawn_on(self.clone().survey(), runtime);
         Ok(Contact { nodes, tasks })
@@ -176,6 +179,36 @@ impl Machine {
                 return std::future::pending().await;
             }
             _ = timeout(BETWEEN_REPORTS, state.changed()).await;
+        }
+    }
+
+    /// Once the ledger has been replaced, this fetches the word of whichever node belongs to the new one, and then keeps
+    /// giving it to the others. A site that was given up may reach nobody else who knows.
+    async fn carry_succession(self: Arc<Self>, node: Endpoint) -> Result<()> {
+        let client_of = |ledger| {
+            let mut node = node.clone();
+            node.ledger = KnownLedger::new(ledger);
+            BackupClient::of_standby(node)
+        };
+        let mut state = self.state.subscribe();
+        let successor = loop {
+            if let Some(Halt::Replaced(by)) = state.borrow_and_update().1 {
+                break by;
+            }
+            state.changed().await?;
+        };
+        let (mut old, mut new) = (client_of(self.ledger().id), client_of(successor));
+        let known = || self.succession.lock().unwrap_or_else(PoisonError::into_inner);
+        loop {
+            let succession = known().clone();
+            if let Some(succession) = succession {
+                _ = old.pass_on(&succession).await;
+            } else if let Ok(fetched @ Succession { word: Some(_) }) = new.succession().await {
+                block_in_place(|| known().get_or_insert(fetched).save(&self.dir))?;
+            } else if let Some(change) = new.node.ledger.change() {
+                new.node.ledger.accept(change.new);
+            }
+            sleep(BETWEEN_REPORTS).await;
         }
     }
 

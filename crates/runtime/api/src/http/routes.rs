@@ -146,6 +146,10 @@ pub(super) fn all() -> Vec<Route> {
             .types::<backup::RangeParameters, ()>(),
         post("/v1/standby/reports", ReportStandby, standby::report)
             .types::<StandbyReport, PolicyToSave>(),
+        get("/v1/standby/succession", ReportStandby, standby::succession)
+            .types::<(), config::Succession>(),
+        post("/v1/standby/succession", ReportStandby, standby::hear_succession)
+            .types::<config::Succession, config::Succession>(),
         post("/v1/standby/cuts", FollowAsStandby, standby::make_cut)
             .types::<(), standby::CutEpoch>(),
         get("/v1/standby/partitions/{partition}/snapshot", FollowAsStandby, standby::snapshot)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::http::Uri;
 use axum::{Extension, Json};
-use config::Standby;
+use config::{Standby, Succession};
 use ledger::Epoch;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ use wire::{Class, Problem};
 
 use super::backup::{Partition, not_here, paced, partition_of, range};
 use super::pages::parameters;
-use super::{BATCH_BYTES_MAX, Caller, ErrorResponse, Shared, request};
+use super::{BATCH_BYTES_MAX, Caller, ErrorResponse, SMALL_BYTES_MAX, Shared, request};
 use crate::StandbyLink;
 use crate::backend::Operator;
 use crate::standby::PolicyToSave;
@@ -64,6 +64,26 @@ pub(super) async fn report(
     }
     operator.backend.standby_reported(&report);
     Ok(Json(link.hear(report, operator.may_watch().then_some(&shared.policy))))
+}
+
+pub(super) async fn succession(
+    Extension(operator): Extension<Operator>,
+) -> Result<Json<Succession>, ErrorResponse> {
+    link_of(&operator)?;
+    Ok(Json(Succession { word: operator.backend.sign_succession() }))
+}
+
+pub(super) async fn hear_succession(
+    session: Caller,
+    Extension(operator): Extension<Operator>,
+    request: Request,
+) -> Result<Json<Succession>, ErrorResponse> {
+    let body = request::body(request, SMALL_BYTES_MAX).await?;
+    link_of(&operator)?;
+    if let Succession { word: Some(word) } = request::object(&body)? {
+        session.lanes.policy.run(move || operator.backend.hear_succession(&word)).await;
+    }
+    Ok(Json(Succession::default()))
 }
 
 pub(super) async fn make_cut(

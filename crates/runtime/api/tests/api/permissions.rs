@@ -193,7 +193,7 @@ pub fn body(path: &str) -> Value {
         "/v1/vouch" => json!({ "starts": { "a9": "1" } }),
         "/v1/upgrade" => json!({ "rules": 255 }),
         "/v1/backup/cuts" | "/v1/backup/finished" => json!({ "tag": "1" }),
-        "/v1/standby/cuts" => json!({}),
+        "/v1/standby/cuts" | "/v1/standby/succession" => json!({}),
         "/v1/standby/reports" => {
             json!({ "standby": ID, "machine": "a1", "neighbours": [], "newest_rules": 9 })
         }
