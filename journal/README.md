@@ -306,6 +306,8 @@ These ten decisions explain the system, and are best read in this order.
 - [1140 A standby follows the stable archive, and checks it](decisions/1140-a-standby-follows-the-stable-archive.md)
 - [1141 A promotion prepares every machine, and then converts them](decisions/1141-a-promotion-prepares-and-then-converts.md)
 - [1142 A planned move closes the ledger in its policy, and then takes a last cut](decisions/1142-a-planned-move-closes-the-ledger-first.md)
+- [1780 A recovery goes on from the standby's cut, if that is later](decisions/1780-a-recovery-goes-on-from-the-standbys-cut.md)
+- [1781 A standby carries a recovered ledger's signed word to the old site](decisions/1781-a-standby-carries-the-new-ledgers-word.md)
 - [1041 A recovery adds the witness's entries to the survivors' logs before it plans](decisions/1041-a-recovery-reads-the-witnesss-entries.md)
 
 ### Testing

@@ -25,6 +25,6 @@ Before that a repeat begins afresh, and after it a repeat finishes the same plan
 
 ## What was left out
 `meridian recover` does not take records from the standby. It would have to stream any amount of archive into the survivors, replace logs that may hold another history, and begin a topology without the lost machines.
-A promotion loses as little, and [a planned move](1142-a-planned-move-closes-the-ledger-first.md) brings the ledger back, at the price of copying its history. `recover` says so when it may lose transfers.
+A promotion loses as little, and [a planned move](1142-a-planned-move-closes-the-ledger-first.md) brings the ledger back, at the price of copying its history. [1780](1780-a-recovery-goes-on-from-the-standbys-cut.md) has since built it.
 
 A promotion without one of its machines serves only after `meridian vouch`. We could mark its directories as new, as `init` does, but the empty ones might then elect a leader that lacks the ledger.

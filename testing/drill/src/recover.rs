@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use checker::Answer;
 use client::Endpoint;
 use config::{Cluster, Loss, Site};
-use lab::{Link, Target};
+use lab::{Lab, Link, Target};
 use load::{Acknowledged, Job};
 use serde::Serialize;
 use serde_json::Value;
@@ -38,6 +38,7 @@ const CALLS_PER_ROUND: usize = 100;
 /// How long to wait for an old machine to read its disk, or for the load to catch up after a
 /// recovery.
 const TIMEOUT: Duration = Duration::from_secs(180);
+const B_TO_WITNESS: Link = Link(Target::SiteB, Target::WITNESS);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -52,11 +53,14 @@ pub enum Disaster {
     /// Site B is down, and site A serves alone and is then lost. The witness has its transfers, so
     /// none may be lost
     LoneSite,
+    /// Site B is cut off, and site A serves alone and is then lost with the witness. It needs
+    /// --standby, and may lose only what that lacks
+    SiteAndWitness,
 }
 
 impl Disaster {
     fn may_lose_transfers(self) -> bool {
-        matches!(self, Self::LostHolder | Self::Evicted)
+        matches!(self, Self::LostHolder | Self::Evicted | Self::SiteAndWitness)
     }
 }
 
@@ -101,6 +105,11 @@ pub(crate) fn run(mut testbed: Testbed, only: Option<Disaster>) -> Result<Figure
         "this drill cannot be combined with cut-offs or account changes"
     );
     settings.feeds = false;
+    ensure!(
+        only != Some(Disaster::SiteAndWitness)
+            || testbed.lab.as_ref().is_some_and(Lab::has_standby),
+        "that disaster needs --standby"
+    );
     testbed.load.expect_recoveries();
     let usual = vec![Disaster::PowerLoss, Disaster::LostHolder, Disaster::LoneSite];
     let disasters = only.map_or(usual, |disaster| vec![disaster]);
@@ -141,7 +150,7 @@ fn script(run: &mut Run, disasters: &[Disaster], recoveries: &mut Vec<Recovery>)
             Disaster::LostHolder => {
                 ensure!(recovery.transfers_lost > 0, "the disaster lost no transfer")
             }
-            Disaster::Evicted => {}
+            Disaster::Evicted | Disaster::SiteAndWitness => {}
         }
 
         run.heal_all(format!("started {lost} with the old disks"))?;
@@ -171,7 +180,7 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> 
     if disaster == Disaster::PowerLoss {
         lose_power_and(run, lost)?;
     } else {
-        if disaster.may_lose_transfers() {
+        if matches!(disaster, Disaster::LostHolder | Disaster::Evicted) {
             run.mark("filled the witness's disk");
             lab.fill_disk(Target::WITNESS, 1 << 20)?;
             run.wait(DETECTION_TIME / 2);
@@ -181,11 +190,23 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> 
             Disaster::LoneSite => run.kill(Target::SiteB)?,
             _ => run.cut(Link::BETWEEN_SITES)?,
         }
+        if disaster == Disaster::SiteAndWitness {
+            // Site B would otherwise keep up through the witness, and have more than the standby.
+            run.cut(B_TO_WITNESS)?;
+        }
         let serves_alone =
             |it: &Status| it.mode == Mode::Degraded && it.grant.as_deref() == Some("a");
         await_status(run, "site A serving alone", serves_alone)?;
+        if disaster == Disaster::SiteAndWitness {
+            lab.await_standby()?;
+        }
         run.wait(pause);
         run.kill(lost)?;
+        if disaster == Disaster::SiteAndWitness {
+            run.kill(Target::WITNESS)?;
+            lab.wipe(Target::WITNESS)?;
+            lab.heal(B_TO_WITNESS)?;
+        }
         run.heal_sites()?;
         lab.repair(Target::WITNESS)?;
         lab.start(Target::SiteB)?;
@@ -208,7 +229,13 @@ fn recover(run: &mut Run, disaster: Disaster, lost: Target) -> Result<Recovery> 
     let name = lost.name();
     let mut words = vec!["recover", "--lost", &name, "--yes"];
     words.extend(disaster.may_lose_transfers().then_some("--accept-loss"));
+    let standby = run.lab()?.following_standby()?.map(|it| it.cluster()).transpose()?;
+    let standby = standby.map(|cluster| cluster.file.display().to_string());
+    words.extend(standby.iter().flat_map(|file| ["--standby", file]));
+    let needs_standby = disaster == Disaster::SiteAndWitness;
+    words.extend(needs_standby.then_some(["--stopped", &name]).into_iter().flatten());
     let report = run_command(run, &words)?;
+    ensure!(!needs_standby || report["from_standby"] == true, "the standby was not used: {report}");
     let command_time = run.now() - began;
     let new = run.lab()?.cluster()?;
     let predecessor = new.predecessor.filter(|it| it.ledger == run.testbed.cluster.id);

@@ -65,7 +65,7 @@ impl Lab {
     }
 
     /// The standby, unless the lab has none, or that has been promoted or follows an earlier ledger.
-    fn following_standby(&self) -> Result<Option<Self>> {
+    pub fn following_standby(&self) -> Result<Option<Self>> {
         let Ok(standby) = self.standby() else { return Ok(None) };
         let follows = standby.cluster()?.follows.map(|follows| follows.ledger.id);
         Ok((follows == Some(self.cluster()?.id)).then_some(standby))

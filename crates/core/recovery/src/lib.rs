@@ -17,6 +17,7 @@
 //! | `doubt` | the requests that the lost machines may have answered otherwise |
 //! | `fallback` | the older copy that a replica keeps while its site catches up |
 //! | `witness_entries` | how the survivors get the entries that a lone site has left with the witness |
+//! | `standby` | how the survivors go on from a standby's cut, if that is later |
 //! | `plan` | which logs are kept, which copies are given up, and who votes |
 //! | `risk` | whether the lost machines may have acknowledged a transfer that no survivor has |
 //! | `procedure` | the order of the steps, which makes the command safe to kill and to run again |
@@ -28,6 +29,7 @@ mod fallback;
 mod plan;
 mod procedure;
 mod risk;
+mod standby;
 mod survivor;
 #[cfg(test)]
 mod tests;
@@ -40,6 +42,7 @@ pub use fallback::Fallback;
 pub use plan::{Operator, Plan, Refusal, Roster};
 pub use procedure::{Machines, Outcome, Stop, recover};
 pub use risk::{Reason, Risk};
+pub use standby::{ArchiveExtent, Delivery, FromStandby, Piece, StandbyCut};
 pub use survivor::{Folder, Folders, Step, StepRefused};
 pub use up_to_date::UpToDateTimer;
 pub use witness_entries::SealedEntries;

@@ -1,9 +1,9 @@
 //! The order of a recovery's steps.
 //!
 //! ```text
-//!   inspect -> dry run -> confirm -> seal all -> add the witness's entries -> plan -> adopt on all
-//!     -> fence the lost -> store on all -> mark the lost -> convert each -> record -> start
-//!                          ^ the commit point
+//!   inspect -> dry run -> confirm -> seal all -> add the witness's entries -> plan -> deliver the standby's cut
+//!     -> adopt on all -> fence the lost -> store on all -> mark the lost -> convert each -> record -> start
+//!                                          ^ the commit point
 //! ```
 //! Until one folder has stored the plan, the command can be run again with any list of lost
 //! machines. A machine that has returned can then be sealed too, which loses nothing. Once a folder
@@ -36,7 +36,7 @@ use crate::doubt::{Said, binding_answers};
 use crate::plan::{
     check_damaged_plans, check_ledgers, check_numbers_of_witness, lacks_old_history,
 };
-use crate::{Folder, Folders, Plan, Refusal, Risk, Roster, Step, witness_entries};
+use crate::{Folder, Folders, Plan, Refusal, Risk, Roster, StandbyCut, Step, witness_entries};
 
 /// The operator and the surviving machines, as a recovery sees them.
 pub trait Machines {
@@ -57,6 +57,18 @@ pub trait Machines {
     /// What the sender of a request in [`Plan::in_doubt`] says.
     fn said(&self, _key: IntentKey, _request: &Intent) -> Said {
         Said::Unknown
+    }
+    /// The newest cut that a standby has of this ledger, if the operator has named one. It changes nothing.
+    fn standby_cut(&mut self, _ledger: Uuid) -> Result<Option<StandbyCut>, Self::Error> {
+        Ok(None)
+    }
+    /// Has that standby check its books. If they are damaged, [`Self::standby_cut`] may give an earlier cut afterwards.
+    fn check_standby(&mut self) -> Result<(), Self::Error> {
+        Ok(())
+    }
+    /// Sends the survivors [`Plan::from_standby`], by [`Step::Deliver`] and [`Step::CheckDelivery`].
+    fn deliver(&mut self, _plan: &Plan) -> Result<(), Self::Error> {
+        Ok(())
     }
     /// A random ID that is greater than `after`.
     fn new_ledger_id(&mut self, after: Uuid) -> Uuid;
@@ -134,23 +146,34 @@ pub fn recover<M: Machines>(
         return Ok(Outcome::Declined(dry_run));
     }
 
+    if dry_run.from_standby.is_some() {
+        machines.check_standby().map_err(Stop::Failed)?;
+    }
     let mut folders = seal(machines, &folders, dry_run.old_ledger).map_err(Stop::Failed)?;
     if witness_entries::carry_over(machines, &roster, &folders).map_err(Stop::Failed)? {
         // A second seal changes nothing, and describes the folders as they are now.
         folders = seal(machines, &folders, dry_run.old_ledger).map_err(Stop::Failed)?;
     }
-    let plan = plan_from(machines, &folders, false)?;
+    let mut plan = plan_from(machines, &folders, false)?;
+    // The standby may have finished a last round since, or the witness's entries may have been damaged.
+    if plan.from_standby.is_some() && dry_run.from_standby.is_none() {
+        machines.check_standby().map_err(Stop::Failed)?;
+        plan = plan_from(machines, &folders, false)?;
+    }
     let shown = BTreeSet::from_iter(dry_run.in_doubt.iter().map(|it| it.0));
     let is_accepted = Risk::is_within(plan.risk.as_ref(), dry_run.risk.as_ref())
         && plan.in_doubt.iter().all(|it| shown.contains(&it.0));
     if !is_accepted && !machines.confirm(&plan).map_err(Stop::Failed)? {
         return Ok(Outcome::Declined(plan));
     }
+    if plan.from_standby.is_some() {
+        machines.deliver(&plan).map_err(Stop::Failed)?;
+    }
     convert(machines, &plan, survivors, &lost, false).map_err(Stop::Failed)?;
     start(machines, plan, survivors)
 }
 
-/// If some requests are in doubt, it reads them, and plans again with their senders' answers.
+/// If a standby has more, it goes on from that. Otherwise, if some requests are in doubt, it reads them, and plans again with their senders' answers.
 fn make_plan<M: Machines>(
     machines: &mut M,
     roster: &Roster,
@@ -163,7 +186,11 @@ fn make_plan<M: Machines>(
         Plan::announcing(a_loss, is_dry_run, answers, roster, folders, ledger)
             .map_err(Stop::Refused)
     };
+    let standby = machines.standby_cut(roster.ledger).map_err(Stop::Failed)?;
     let plan = plan_with(Answers::new())?;
+    if let Some(cut) = standby.filter(|&cut| plan.is_behind(cut)) {
+        return plan.with_standby(cut, a_loss, roster, folders).map_err(Stop::Refused);
+    }
     let Some(doubt) = plan.doubt else { return Ok(plan) };
 
     let names = Vec::from_iter(BTreeSet::from_iter(doubt.logs.iter().map(|it| it.machine.clone())));

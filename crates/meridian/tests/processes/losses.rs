@@ -512,7 +512,11 @@ fn yes_accepts_neither_a_loss_nor_lost_machines_that_may_be_running() {
 /// Site A logs these requests but cannot commit them. Site B then serves alone, spends the money, declines the
 /// invoice, which has these `terms`, settles the transfer `CREDIT`, and is destroyed with the witness.
 fn lose_the_only_record_of_a_decline(terms: &str) -> TestDir {
-    let dir = start_lab(1);
+    lose_a_decline(start_lab(1), terms)
+}
+
+/// The same in a lab that may have a standby, which then has the decline.
+fn lose_a_decline(dir: TestDir, terms: &str) -> TestDir {
     assert!(!was_settled(&dir, 1));
     dir.succeed("verify --cluster lab.json --wait 60");
     let id = wire::text::of_id(TransferId(INVOICE));
@@ -522,6 +526,7 @@ fn lose_the_only_record_of_a_decline(terms: &str) -> TestDir {
         format!("transfer --debit 3 --credit 4 --amount 900 --id {id} {terms} --timeout 60");
     assert_eq!(ask(&dir, &invoice)["outcome"], "declined");
     assert_eq!(pay(&dir, CREDIT, [6, 7], 50)["outcome"], "settled");
+    dir.lab().await_standby().unwrap();
     lab(&dir, &["kill all", "wipe witness"]);
 
     let cluster = dir.cluster();
@@ -606,6 +611,21 @@ fn a_recovery_without_the_witness_waits_for_the_senders_and_then_pays_only_what_
         assert_eq!([3, 4, 7].map(|it| balance(&dir, it)), [1_000, 1_000, 1_050]);
         rejoin(&dir, &["b1", "b2", "b3"]);
         assert_eq!(pay(&dir, INVOICE, [3, 999], 1)["outcome"], "declined");
+    }
+}
+
+#[test]
+fn a_recovery_asks_nobody_about_a_decline_that_the_standby_has_and_does_not_pay_it() {
+    for option in ["", "--keep-unanswered"] {
+        let dir = start_lab(1);
+        lab(&dir, &["up --standby"]);
+        let dir = lose_a_decline(dir, "");
+        let report = dir.succeed(&format!("{WITHOUT_B} --standby standby/lab.json {option}"));
+        assert_eq!(report["doubtful"], json!([]));
+        assert_eq!([3, 4, 5, 7].map(|it| balance(&dir, it)), [100, 1_000, 1_900, 1_050]);
+        rejoin(&dir, &["b"]);
+        let again = pay(&dir, INVOICE, [3, 4], 900);
+        assert_eq!((&again["outcome"], &again["replayed"]), (&json!("declined"), &json!(true)));
     }
 }
 

@@ -44,6 +44,7 @@ mod proved_losses;
 mod queries;
 mod recovery;
 mod recovery_by_shell;
+mod recovery_with_standby;
 mod restrictions;
 mod revocation;
 mod scale;

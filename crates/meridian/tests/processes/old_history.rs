@@ -25,7 +25,7 @@ fn pay(dir: &TestDir, number: u8) -> Value {
 }
 
 /// A retry, a lookup and a statement of the first transfer.
-fn old_answers(dir: &TestDir) -> [Value; 3] {
+pub fn old_answers(dir: &TestDir) -> [Value; 3] {
     let get = |path: &str| {
         let request = format!("GET /v1/{path}");
         let (status, body) =
@@ -38,13 +38,31 @@ fn old_answers(dir: &TestDir) -> [Value; 3] {
 }
 
 /// The lowest number of a segment for which the node has a file. A new archive has none.
-fn first_segment(dir: &TestDir, node: &str) -> Option<u64> {
+pub fn first_segment(dir: &TestDir, node: &str) -> Option<u64> {
     let files = dir.cluster().node(node).unwrap().data.join("archive/0").read_dir().ok()?;
     files.flatten().filter_map(|it| it.path().file_stem()?.to_str()?.parse().ok()).min()
 }
 
 fn has_first_segment_left(dir: &TestDir) -> bool {
     NODES.iter().all(|node| first_segment(dir, node) > Some(0))
+}
+
+/// Puts the lab under load until its first segment has left every disk.
+fn await_offloading(dir: &TestDir) {
+    let has_left = || has_first_segment_left(dir);
+    for _ in (0..30).take_while(|_| !has_left()) {
+        dir.spawn("bench --rate 40000 --batch 200 --seconds 4 --accounts 1000 --cluster lab.json")
+            .finish();
+    }
+    until(has_left);
+}
+
+/// Makes the first transfer, and sees that it leaves every disk. Returns its [`old_answers`].
+pub fn fill_a_segment(dir: &TestDir) -> [Value; 3] {
+    assert_eq!(pay(dir, 1)["outcome"], "settled");
+    let answers = old_answers(dir);
+    await_offloading(dir);
+    answers
 }
 
 #[test]
@@ -132,11 +150,7 @@ fn a_verification_that_reads_no_object_does_not_end_the_alert_for_a_damaged_one(
     let dir = TestDir::new();
     let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json")).finish().0;
     dir.succeed("lab up --dir . --sample 10 --partitions 1 --keep-local 1MB");
-    let has_left = || has_first_segment_left(&dir);
-    for _ in (0..30).take_while(|_| !has_left()) {
-        run("bench --rate 40000 --batch 200 --seconds 4 --accounts 1000");
-    }
-    until(has_left);
+    await_offloading(&dir);
     let name = format!("v1/{}/000/000000000/000000000000", dir.cluster().id);
     for site in [Site::A, Site::B] {
         let path = dir.lab().store_folder(site).join(&name);

@@ -119,7 +119,8 @@ fn a_standby_stops_a_ledger_whose_disks_have_gone_back_before_it_answers_anybody
     expect_a_stop(&dir, "promote the standby");
 
     // The standby goes on saying what it has seen, which is no longer of this ledger.
-    let report = dir.succeed("recover --yes --accept-loss any --timeout 60 --cluster lab.json");
+    let recover = "recover --yes --accept-loss any --timeout 60 --cluster lab.json";
+    let report = dir.succeed(&format!("{recover} --without-standby"));
     assert!(report["verdict"].as_str().unwrap().contains("of any age may be LOST"), "{report}");
     assert_eq!(crate::recovery::balance(&dir, 1), 1_000);
     assert!(!ask(&dir, "status").to_string().contains("LOST"));

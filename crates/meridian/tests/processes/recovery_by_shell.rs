@@ -124,7 +124,7 @@ impl Installation {
 
     /// Installs a new, empty witness, whose address ends in the given byte. The old witness's
     /// machine is moved to the directory `old`.
-    fn replace_the_witness(&self, host: u8) {
+    pub fn replace_the_witness(&self, host: u8) {
         let api = self.operators_file().node("witness").unwrap().api.clone();
         let (network, _) = api.rsplit_once('.').unwrap();
         self.succeed(&format!("machines replace witness --at {network}.{host} --for-recovery"));
@@ -151,7 +151,7 @@ impl Installation {
     }
 
     /// The same, and waits until they have rejoined.
-    fn rejoin(&self, machines: &[&str]) {
+    pub fn rejoin(&self, machines: &[&str]) {
         self.start_empty(machines);
         until(|| self.run("status").1["mode"] == "normal");
         assert_eq!(self.succeed("verify --wait 60")["verdict"], "sound");

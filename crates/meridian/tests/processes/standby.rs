@@ -1,7 +1,7 @@
 //! Tests a standby in a far region: following, stopping, and its promotion, with operators' mistakes.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -25,6 +25,21 @@ fn close(dir: &TestDir, turn: u32) -> (u16, Value) {
     let closure =
         json!({ "closure": { "ledger": dir.cluster().id, "turn": turn, "is_final": false } });
     https(&dir.cluster(), Caller::Operator, "b3", "POST /v1/policy", &closure).unwrap()
+}
+
+/// Changes a byte early in each of a data directory's archives.
+pub fn damage_archives(data: &Path) {
+    for file in contents(&data.join("archive")).into_keys() {
+        // A packed file begins with a table of 16 KiB.
+        let place = match file.extension().and_then(|extension| extension.to_str()) {
+            Some("segment") => 9,
+            Some("packed") => (16 << 10) + 9,
+            _ => continue,
+        };
+        let mut bytes = fs::read(&file).unwrap();
+        bytes.get_mut(place).into_iter().for_each(|byte| *byte ^= 1);
+        fs::write(file, bytes).unwrap();
+    }
 }
 
 /// Member 7 has 100 in account 1, and member 8 has account 2.
@@ -78,19 +93,8 @@ impl Regions {
         FOLLOWERS.map(|name| fs::read(self.data(name).join("standby/cut")).unwrap())
     }
 
-    /// Changes a byte early in each of the machine's archives.
     fn damage(&self, machine: &str) {
-        for file in contents(&self.data(machine).join("archive")).into_keys() {
-            // A packed file begins with a table of 16 KiB.
-            let place = match file.extension().and_then(|extension| extension.to_str()) {
-                Some("segment") => 9,
-                Some("packed") => (16 << 10) + 9,
-                _ => continue,
-            };
-            let mut bytes = fs::read(&file).unwrap();
-            bytes.get_mut(place).into_iter().for_each(|byte| *byte ^= 1);
-            fs::write(file, bytes).unwrap();
-        }
+        damage_archives(&self.data(machine));
     }
 
     /// Waits until both far sites serve, ends the pause of payments, and has every replica prove its books.

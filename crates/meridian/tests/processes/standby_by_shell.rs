@@ -1,4 +1,4 @@
-//! Tests a standby whose machines were installed from bundles, with a planned move to it and back.
+//! Tests a standby whose machines were installed from bundles, with a planned move to it and back, and a recovery from it.
 
 use std::fs;
 
@@ -141,4 +141,54 @@ fn a_ledger_moves_to_its_standby_and_back_without_a_loss_whichever_step_fails() 
     assert_eq!((status, &moved["resend_since"]), (Some(0), &Value::Null), "{moved}");
     back.assert_sound_with("985");
     assert_eq!(back.pay(1)["replayed"], true);
+}
+
+#[test]
+fn a_recovery_takes_the_standbys_cut_whichever_step_fails_and_needs_no_standby_to_finish() {
+    let all = &Installation::serving();
+    let [near, far] =
+        [("prod", ""), ("far", "far-")].map(|(files, prefix)| Region { all, files, prefix });
+    far.follow(&near, &format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>()));
+    all.systemctl("stop", &MACHINES[3..6]);
+    let paid = near.pay(5);
+    near.succeed("certs issue --member 7");
+    until(|| near.succeed("limits set 7 --reads 50")["saved_at_standby"] == true);
+    near.systemctl("stop");
+    let cut_off = |machine: &str| fs::write(all.path(machine, "unreachable"), "").unwrap();
+    ["a1", "a2", "a3", "far-a1"].into_iter().for_each(cut_off);
+    all.replace_the_witness(8);
+
+    let recover = "recover --lost a --stopped a --yes --accept-loss --timeout 60 --shell=./{name}/ssh \
+                   --standby far/cluster.json --standby-shell=./far-{name}/ssh --cluster prod/cluster.json";
+    let wrong_machines = recover.replace("--standby-shell=./far-{name}/ssh", "");
+    all.0.refuse(&wrong_machines, "none of its machines can be reached");
+    let fail = |when: &str, machines: &[String]| {
+        let files = || machines.iter().map(|it| all.path(it, &format!("fail-{when}")));
+        files().for_each(|file| fs::write(file, "").unwrap());
+        all.0.refuse(recover, "connection lost");
+        files().for_each(|file| _ = fs::remove_file(file));
+    };
+    for when in ["before-export", "after-export", "after-read"] {
+        fail(when, &MACHINES.map(|name| format!("far-{name}")));
+    }
+    for step in ["Deliver", "CheckDelivery", "Adopt"] {
+        ["before", "after"].iter().for_each(|it| fail(&format!("{it}-{step}"), &["b2".into()]));
+    }
+
+    // What a survivor has been sent is checked before anything is given up.
+    let spoil = "for file in var/lib/meridian/incoming/*/*.records; do : >$file; done";
+    fs::write(all.path("b3", "after-Deliver"), spoil).unwrap();
+    all.0.refuse(recover, "do not continue this machine's");
+    fs::remove_file(all.path("b3", "after-Deliver")).unwrap();
+
+    fail("before-Store", &["b2".into()]);
+    MACHINES.iter().for_each(|name| cut_off(&format!("far-{name}")));
+    ["before-Convert", "after-Convert"].iter().for_each(|when| fail(when, &["b2".into()]));
+    assert_eq!(all.0.succeed(recover)["from_standby"], true);
+    let again = near.succeed("lookup 00000000-0000-4000-8000-000000000005 --timeout 60");
+    assert_eq!((&again["outcome"], &again["time"]), (&json!("settled"), &paid["time"]));
+    assert!(near.succeed("limits show").to_string().contains("50"));
+    assert!(!all.path("b1", "var/lib/meridian/incoming").exists());
+    all.rejoin(&MACHINES[..3]);
+    near.assert_sound_with("995");
 }

@@ -4,12 +4,12 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use config::{Amendment, Cluster, Loss, Origin, PolicyFile, Predecessor, Site, Stamp};
+use config::{Amendment, Cluster, Loss, Origin, Policy, PolicyFile, Predecessor, Site, Stamp};
 use ledger::PartitionId;
-use recovery::{Folder, Plan, Roster, SealedEntries, Step};
-use replication::{Address, Machine, SitesKey};
+use recovery::{ArchiveExtent, Delivery, Folder, Plan, Roster, SealedEntries, Step};
+use replication::{Address, Applied, GroupId, Machine, SitesKey};
 use store::Identity;
-use store::offline::{Claim, Contents};
+use store::offline::{Claim, Contents, Incoming};
 use uuid::Uuid;
 
 use crate::setup::{self, ClusterIdentity};
@@ -43,6 +43,13 @@ impl Survivor<'_> {
         if let Step::Inspect | Step::Seal { .. } = step {
             store::offline::verify_checkpoints(self.data)?;
             folder.add_fallbacks(store::offline::read_fallbacks(self.data)?);
+            // A false witness could otherwise hold every recovery up.
+            if let Some(ledger) = folder.ledger
+                && !self.is_witness()?
+            {
+                let policy = store::as_owner_of(self.data, || PolicyFile::open(self.data))??;
+                folder.standby = policy.current().standby_of(ledger);
+            }
         }
         if let Step::ListRequests(doubt) = step {
             let log = store::offline::read(self.data)?.log;
@@ -102,6 +109,24 @@ impl Survivor<'_> {
                 };
                 Ok(claim.write_log(folder.extension(log, checkpoint_of, pieces))?)
             }
+            Step::Deliver { plan, pieces } => {
+                for (group, delivery) in plan.deliveries_to(self.name) {
+                    for piece in pieces.iter().filter(|piece| piece.group == group) {
+                        let of = incoming(plan, group, delivery);
+                        claim.receive(of, piece.is_image, piece.at, &piece.bytes())?;
+                    }
+                }
+                Ok(())
+            }
+            Step::CheckDelivery { plan, policy } => {
+                for (group, delivery) in plan.deliveries_to(self.name) {
+                    claim.check_delivery(incoming(plan, group, delivery))?;
+                }
+                let (data, theirs) = (self.data, serde_json::from_str::<Policy>(policy)?);
+                let merge =
+                    || PolicyFile::open(data)?.change(|it| it.merge(theirs.for_successor()));
+                Ok(claim.as_owner(|| Ok(merge().map(drop)))??)
+            }
             Step::Seal { ledger, .. } => self.seal(claim, folder, *ledger),
             Step::Adopt { plan, .. } => self.adopt(plan),
             Step::Fence { plan, is_stored } => {
@@ -135,6 +160,14 @@ impl Survivor<'_> {
                             folder.disk.topology.is_none(),
                         )?;
                     }
+                    // A folder that has been emptied since the delivery joins as any empty disk does.
+                    let deliveries =
+                        plan.deliveries_to(self.name).filter(|_| folder.disk.topology.is_some());
+                    for (group, delivery) in deliveries {
+                        let applied = Applied::restored(&plan.start.topology, group);
+                        let of = incoming(plan, group, delivery);
+                        claim.install_delivery(of, applied, &delivery.watermark)?;
+                    }
                     let disk = self.describe(claim.read()?)?.disk;
                     claim.write_log(disk.conversion(me, &plan.start))?;
                 }
@@ -147,6 +180,7 @@ impl Survivor<'_> {
                     claim.remove_checkpoint(PartitionId(group.0))?;
                 }
                 claim.update_fallbacks()?;
+                claim.remove_deliveries()?;
                 Ok(claim.unseal_as(&self.identity(plan.ledger)?)?)
             }
         }
@@ -179,6 +213,7 @@ impl Survivor<'_> {
             log,
             checkpoints,
             archive_gaps,
+            archives,
         } = contents;
         let ledger = identity.as_ref().map(|it| it.cluster.parse()).transpose()?;
         if let Some((found, ledger)) = identity.zip(ledger) {
@@ -204,6 +239,7 @@ impl Survivor<'_> {
         let superseded_by = Superseded::load(self.data)?.map(|it| it.by);
         let placement = (!self.is_witness()?).then(|| self.cluster.placement()).transpose()?;
         let key = placement.map(|it| SitesKey(it.sites_key()));
+        let extent = |(group, (watermark, end))| (group, ArchiveExtent { watermark, end });
         Ok(Folder {
             ledger,
             sealed,
@@ -214,6 +250,7 @@ impl Survivor<'_> {
             superseded_by,
             key,
             archive_gaps,
+            archives: archives.into_iter().map(extent).collect(),
             ..logs
         })
     }
@@ -231,11 +268,22 @@ impl Survivor<'_> {
     }
 }
 
+fn incoming(plan: &Plan, GroupId(partition): GroupId, delivery: &Delivery) -> Incoming {
+    let epoch = plan.from_standby.as_ref().map(|it| it.epoch).unwrap_or_default();
+    Incoming {
+        ledger: plan.ledger,
+        partition: PartitionId(partition),
+        epoch,
+        start: delivery.start,
+    }
+}
+
 /// Saves the revocations that the operator's host knows of, and leaves a note that the node will bring into
 /// the new ledger's audit log.
 fn note_recovery(plan: &Plan, data: &Path) -> Result<()> {
     let Plan { ledger, old_ledger, survivors, risk, operator, .. } = plan;
-    let survivors = Vec::from_iter(survivors.keys().map(String::as_str)).join(", ");
+    let standby = plan.from_standby.as_ref().map(|_| "the standby");
+    let survivors = Vec::from_iter(survivors.keys().map(String::as_str).chain(standby)).join(", ");
     let loss = if risk.is_some() { "transfers may be lost" } else { "no transfer is lost" };
     let what = format!("recover ledger {old_ledger} as {ledger}, from {survivors}; {loss}");
     let stamp = Stamp { at_ms: plan.made_at_ms(), by: operator.parse().unwrap_or_default() };

@@ -4,6 +4,7 @@
 //! the fallbacks that the plan names, adds one write to the log, deletes the checkpoints that the
 //! plan gives up, and then changes the directory's identity.
 
+mod delivery;
 mod gap;
 
 use std::collections::BTreeMap;
@@ -12,12 +13,13 @@ use std::path::Path;
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
-use ledger::{Epoch, PartitionId};
+use ledger::{ArchiveOffset, Epoch, PartitionId, Watermark};
 use node::fallbacks::StoredFallback;
 use replication::disk::{Entry, LogRead, LogWrite, StoredLog};
 use replication::offline::{UpToDate, clearing};
 use replication::{Applied, GroupId};
 
+pub use self::delivery::Incoming;
 pub use self::gap::{OpenGap, Unfilled};
 use crate::archive::{Archive, Segments};
 use crate::checkpoint::{self, Stack};
@@ -51,6 +53,8 @@ pub struct Contents {
     pub checkpoints: Vec<(GroupId, Applied, Epoch)>,
     /// The archives that have a gap, each with the index of a checkpoint that reaches the gap's end.
     pub archive_gaps: BTreeMap<GroupId, u64>,
+    /// For each checkpoint, where its archive begins on this disk, and how far the checkpoint reaches.
+    pub archives: BTreeMap<GroupId, (Watermark, ArchiveOffset)>,
 }
 
 /// Changes nothing, and works while a node is using the directory.
@@ -137,17 +141,18 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
         // This comes before the log, so that it never speaks for entries that the reading lacks.
         let up_to_date = read_note(data_dir)?;
         let (mut indexes, mut checkpoints) = (BTreeMap::new(), Vec::new());
-        let mut archive_gaps = BTreeMap::new();
+        let (mut archive_gaps, mut archives) = (BTreeMap::new(), BTreeMap::new());
         for partition in data_dir.partitions()? {
             let stack = Stack::open(&data_dir.checkpoints(), partition, None)?;
             let (group, header) = (GroupId(partition.0), stack.as_ref().map(Stack::header));
             indexes.insert(group, header.map(|header| header.applied.index));
             checkpoints.extend(header.map(|header| (group, header.applied.clone(), header.epoch)));
-            let gap = match Segments::open(data_dir.archive(partition)) {
-                Err(error) if is_damage(&error) && stack.is_none() => None,
-                segments => segments?.gap(),
+            let segments = match Segments::open(data_dir.archive(partition)) {
+                Err(error) if is_damage(&error) && stack.is_none() => continue,
+                segments => segments?,
             };
-            archive_gaps.extend(gap.and_then(|gap| Some((group, gap.checkpoint?))));
+            archive_gaps.extend(segments.gap().and_then(|gap| Some((group, gap.checkpoint?))));
+            archives.extend(header.map(|it| (group, (segments.watermark(), it.archive_end))));
         }
         if data_dir.salvaged_log().try_exists()? {
             return Err(damage("a start has not finished the salvage of its log"));
@@ -174,6 +179,7 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
             log,
             checkpoints,
             archive_gaps,
+            archives,
         })
     };
     read().map_err(|cause| reading_error(data_dir, cause))

@@ -15,7 +15,9 @@ use replication::Applied;
 use crate::archive::Archive;
 use crate::control::Pacer;
 use crate::data_dir::DataDir;
-use crate::files::{ThrottledWriter, create_dir, existing, replace, sync_dir, with_checksum};
+use crate::files::{
+    ThrottledWriter, create_dir, existing, read_some, replace, sync_dir, with_checksum,
+};
 use crate::frame::{FrameReader, FrameWriter};
 use crate::offline::read_checked;
 use crate::{Error, Identity, RestoreTarget};
@@ -120,20 +122,32 @@ impl StandbyDir {
             image.write_to(&mut frames)?;
             frames.finish()?.file.sync_all()?;
         }
+        let set = all.join(epoch.to_string());
+        remove_all(existing([set.clone()])?, &all)?;
         let earlier = self.sets_of_images()?.into_iter().map(|(_, path)| path).collect();
         sync_dir(&draft)?;
-        fs_err::rename(draft, all.join(epoch.to_string()))?;
+        fs_err::rename(draft, set)?;
         sync_dir(&all)?;
         remove_all(earlier, &all)
     }
 
     /// The partition's part of the newest images.
     pub fn image(&self, partition: PartitionId) -> io::Result<Option<CheckpointImage>> {
-        let Some((_, set)) = self.sets_of_images()?.into_iter().max() else { return Ok(None) };
-        let file = BufReader::new(File::open(set.join(partition.0.to_string()))?);
-        let mut frames = FrameReader::new(file)?;
-        let image = CheckpointImage::read_over(None, &mut frames)?;
-        frames.finish().and_then(|()| image.check_accounts()).map(|()| Some(image))
+        self.image_file(partition)?.map(|file| read_image(&file)).transpose()
+    }
+
+    /// Up to `len` bytes of that image as it is stored, for a recovery to deliver.
+    pub fn image_bytes(&self, partition: PartitionId, at: u64, len: usize) -> io::Result<Vec<u8>> {
+        let file = File::open(self.image_file(partition)?.ok_or(io::ErrorKind::NotFound)?)?;
+        let mut bytes = vec![0; len];
+        let len = read_some(&file, &mut bytes, at)?;
+        bytes.truncate(len);
+        Ok(bytes)
+    }
+
+    fn image_file(&self, partition: PartitionId) -> io::Result<Option<PathBuf>> {
+        let newest = self.sets_of_images()?.into_iter().max();
+        Ok(newest.map(|(_, set)| set.join(partition.0.to_string())))
     }
 
     pub fn remove_images(&self) -> io::Result<()> {
@@ -174,6 +188,13 @@ impl StandbyArchive {
     pub fn maintain_index(&self) -> io::Result<bool> {
         self.0.maintain_index(0)
     }
+}
+
+/// Reads a file of [`StandbyDir::save_images`], and checks it.
+pub(crate) fn read_image(path: &Path) -> io::Result<CheckpointImage> {
+    let mut frames = FrameReader::new(BufReader::new(File::open(path)?))?;
+    let image = CheckpointImage::read_over(None, &mut frames)?;
+    frames.finish().and_then(|()| image.check_accounts()).map(|()| image)
 }
 
 fn entries(dir: &Path) -> io::Result<Vec<PathBuf>> {

@@ -105,6 +105,9 @@ impl World<'_> {
                 };
                 contents.write(folder.extension(stored.log.clone(), checkpoint_of, pieces));
             }
+            Step::Deliver { .. } | Step::CheckDelivery { .. } => {
+                unreachable!("it is given no standby")
+            }
             Step::Probe | Step::Fence { .. } => unreachable!("the command reaches no lost machine"),
             Step::Start => {
                 begin(self, Stage::Start)?;

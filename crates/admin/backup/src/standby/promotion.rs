@@ -78,7 +78,7 @@ pub struct Candidate {
 /// The machines of a standby that a command reaches, as they were after its last step on each.
 pub struct Machines<'a> {
     cluster: &'a Cluster,
-    perform: &'a (dyn Fn(&str, &Step) -> Result<Found> + Sync),
+    pub(super) perform: &'a (dyn Fn(&str, &Step) -> Result<Found> + Sync),
     pub found: BTreeMap<String, Found>,
     /// The machines whose data a step has shown to be of no use.
     pub damaged: BTreeMap<String, String>,
@@ -92,8 +92,18 @@ impl<'a> Machines<'a> {
         perform: &'a (dyn Fn(&str, &Step) -> Result<Found> + Sync),
     ) -> Result<Self> {
         let found = names.iter().map(|name| (name.clone(), Found::default())).collect();
-        let mut machines = Self { cluster, perform, found, damaged: BTreeMap::new() };
+        let mut machines = Self::of(cluster, found, perform);
         machines.on_all(&Step::Inspect).map(|()| machines)
+    }
+
+    /// For machines that have been inspected.
+    pub fn of(
+        cluster: &'a Cluster,
+        found: BTreeMap<String, Found>,
+        perform: &'a (dyn Fn(&str, &Step) -> Result<Found> + Sync),
+    ) -> Self {
+        let damage = |(name, found): (&String, &Found)| Some((name.clone(), found.damage.clone()?));
+        Self { cluster, perform, damaged: found.iter().filter_map(damage).collect(), found }
     }
 
     fn on_all(&mut self, step: &Step) -> Result<()> {
@@ -153,10 +163,7 @@ impl<'a> Machines<'a> {
         let with_cut = sound.filter_map(|(name, found)| Some((name, found.position.clone()?)));
         let Some((machine, position)) = with_cut.max_by_key(|(_, position)| position.epoch) else {
             let damage = self.damaged.iter().map(|(name, damage)| format!("\n  {name}: {damage}"));
-            bail!(
-                "no machine of the standby has a sound cut, so restore a backup{}",
-                String::from_iter(damage)
-            );
+            bail!("no machine of the standby has a sound cut{}", String::from_iter(damage));
         };
         let mut learned = self.eligible().filter_map(|(_, found)| found.followed.as_ref());
         let loss = match learned.any(|followed| followed.has_lost_history) {
@@ -183,18 +190,32 @@ impl<'a> Machines<'a> {
              both. Make sure that those nodes are stopped for good, and name them with --stopped",
             unnamed.join(", ")
         );
-        // This host may be cut off from a ledger that the standby still reaches. One last round may be ending.
+        ensure!(
+            !self.still_gets_cuts()?,
+            "the old ledger has not stopped, for the standby still gets its cuts; stop it for good, or move with --planned"
+        );
+        Ok(())
+    }
+
+    /// This host may be cut off from a ledger that the standby still reaches. One last round may be ending.
+    pub fn still_gets_cuts(&mut self) -> Result<bool> {
         for _ in 0..2 {
             let before = self.latest_epoch();
             sleep(NEW_CUT_WITHIN);
             self.on_all(&Step::Inspect)?;
             if self.latest_epoch() <= before {
-                return Ok(());
+                return Ok(false);
             }
         }
-        bail!(
-            "the old ledger has not stopped, for the standby still gets its cuts; stop it for good, or move with --planned"
-        )
+        Ok(true)
+    }
+
+    /// All that any machine has learned of the ledger's policy.
+    pub fn policy(&self) -> Policy {
+        let mut policy = Policy::default();
+        let saved = self.found.values().filter_map(|found| found.policy.clone());
+        saved.for_each(|saved| policy.merge(saved));
+        policy
     }
 
     fn latest_epoch(&self) -> Option<Epoch> {
@@ -304,17 +325,16 @@ impl<'a> Machines<'a> {
     }
 
     fn plan(&self, candidate: &Candidate, loss: Loss, stamp: Stamp) -> Result<Plan> {
-        let (old, mut policy) = (self.ledger()?.id, Policy::default());
+        let old = self.ledger()?.id;
         let (mut latest, mut lost_ledger) = (old, None);
         for found in self.found.values() {
-            found.policy.iter().for_each(|saved| policy.merge(saved.clone()));
             lost_ledger =
                 lost_ledger.max(found.followed.as_ref().and_then(|followed| followed.lost_ledger));
             if let Some(Halt::Replaced(successor)) = found.halt {
                 latest = latest.max(successor);
             }
         }
-        let mut policy = policy.for_successor();
+        let mut policy = self.policy().for_successor();
         self.cluster.repeat_revocations(&mut policy, stamp)?;
         let own = Certificate::load(&self.follows()?.credentials.cert)?.serial;
         let revoke = range_of_former_nodes(self.cluster)?.into_iter().chain([own]).collect();
@@ -381,7 +401,7 @@ impl<'a> Machines<'a> {
     }
 }
 
-fn has_lost_answers(found: &Found) -> bool {
+pub(super) fn has_lost_answers(found: &Found) -> bool {
     found.position.is_some() && found.halt == Some(Halt::Check(StandbyStop::OtherHistory))
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use config::{Cluster, Node, Policy, PolicyFile, Site};
-use ledger::{AfterLoss, ArchiveOffset, Partition};
+use ledger::{AfterLoss, ArchiveOffset, BackupCut, MirrorImage, Partition};
 use serde::{Deserialize, Serialize};
 use server::Service;
 use service::StandbyPosition;
@@ -14,6 +14,9 @@ use store::StandbyDir;
 use super::Plan;
 use super::books::{Books, is_own, read_own, side_by_side};
 use super::files::{Blob, Cut, Followed, Halt, Stored, is_of_a_standby, standby_identity};
+
+/// How much of an export travels in one step. Each step reads the survivors' logs again, so steps are few.
+const EXPORT_STEP_LEN: usize = 128 << 20;
 
 #[derive(Clone, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,6 +34,31 @@ pub enum Step {
     /// Makes the prepared directory a node's, for good.
     Convert(Box<Plan>),
     Start,
+    /// Checks the machine's books, and writes the accounts of its cut to files, for a recovery of the ledger.
+    Export,
+    /// Returns the next part of those files and of the records, from each partition's place on.
+    ReadExport(Vec<Place>),
+}
+
+/// How far one partition's export has been read.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub struct Place {
+    pub image: u64,
+    pub records: ArchiveOffset,
+}
+
+/// The next part of one partition's export. Both are empty once it has all been read.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Exported {
+    image: Blob,
+    records: Blob,
+}
+
+impl Exported {
+    /// The bytes of the accounts, and those of the records.
+    pub fn parts(&self) -> (&[u8], &[u8]) {
+        (&self.image.0, &self.records.0)
+    }
 }
 
 /// What a machine that is a little behind needs to reach another's cut.
@@ -57,6 +85,7 @@ pub struct Found {
     pub(super) policy: Option<Policy>,
     pub(super) prepared: Option<Prepared>,
     pub(super) extension: Option<Extension>,
+    pub(super) exported: Vec<Exported>,
 }
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -93,7 +122,7 @@ impl Host<'_> {
         if !found.is_converted && !matches!(step, Step::Inspect | Step::Follow | Step::Start) {
             self.service.stop()?;
         }
-        let (mut extension, mut damage) = (None, None);
+        let (mut extension, mut exported, mut damage) = (None, Vec::new(), None);
         match step {
             Step::Inspect => return Ok(found),
             Step::Start => {
@@ -117,12 +146,19 @@ impl Host<'_> {
                 Ok(read) => extension = Some(read),
                 Err(error) => damage = Some(format!("{error:#}")),
             },
+            Step::Export => {
+                let export = self.as_owner(|| Ok(self.export(self.claim()?)))?;
+                damage = export.err().map(|error| format!("{error:#}"));
+            }
+            Step::ReadExport(places) => {
+                exported = self.as_owner(|| self.read_export(&self.claim()?, places))?;
+            }
             Step::Prepare(plan, extension) => {
                 damage = self.as_owner(|| self.prepare(plan, extension.as_ref()))?;
             }
         }
         let found = self.as_owner(|| self.describe())?;
-        Ok(Found { extension, damage: damage.or(found.damage.clone()), ..found })
+        Ok(Found { extension, exported, damage: damage.or(found.damage.clone()), ..found })
     }
 
     fn as_owner<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
@@ -162,23 +198,32 @@ impl Host<'_> {
             policy: load(self.data, &mut damage),
             prepared,
             extension: None,
+            exported: Vec::new(),
             damage,
         })
     }
 
     fn read(&self, dir: &StandbyDir, from: &[ArchiveOffset]) -> Result<Extension> {
         let cut = Cut::load(self.data)?.context("it has no cut")?;
-        let records = side_by_side(cut.0.iter().zip(from), |(part, &from)| {
-            let (archive, mut records) =
-                (dir.archive(part.partition(), part.archive_end())?, Vec::new());
-            while let next = ArchiveOffset(from.0 + records.len() as u64)
-                && next < part.archive_end()
-            {
-                records.extend(read_own(&archive, part, next)?.bytes);
-            }
-            Ok(Blob(records))
-        })?;
-        Ok(Extension { cut, records })
+        let read = |(part, &from)| read_records(dir, part, from, usize::MAX);
+        Ok(Extension { records: side_by_side(cut.0.iter().zip(from), read)?, cut })
+    }
+
+    fn export(&self, dir: StandbyDir) -> Result<()> {
+        let mut books = Books::load(Arc::new(dir), self.cluster.placement()?)?;
+        ensure!(books.cut.is_some(), "it has no cut");
+        let images = books.images()?.into_iter().map(MirrorImage::complete);
+        Ok(books.dir.save_images(images)?)
+    }
+
+    fn read_export(&self, dir: &StandbyDir, places: &[Place]) -> Result<Vec<Exported>> {
+        let Cut(parts) = Cut::load(self.data)?.context("it has no cut")?;
+        let share = EXPORT_STEP_LEN / parts.len();
+        side_by_side(parts.iter().zip(places), |(part, place)| {
+            let image = dir.image_bytes(part.partition(), place.image, share)?;
+            let records = read_records(dir, part, place.records, share - image.len())?;
+            Ok(Exported { image: Blob(image), records })
+        })
     }
 
     /// Returns what is wrong with the machine's data, if that keeps it from being filled.
@@ -260,6 +305,23 @@ impl Host<'_> {
         dir.set_identity(&server::identity_of(&plan.applied_to(self.cluster), self.node)?)?;
         Ok(dir.remove_images()?)
     }
+}
+
+/// The records of this part of a cut from an offset on. It stops once it has `len` bytes or a few more.
+fn read_records(
+    dir: &StandbyDir,
+    part: &BackupCut,
+    from: ArchiveOffset,
+    len: usize,
+) -> Result<Blob> {
+    let (archive, mut records) = (dir.archive(part.partition(), part.archive_end())?, Vec::new());
+    while let next = ArchiveOffset(from.0 + records.len() as u64)
+        && next < part.archive_end()
+        && records.len() < len
+    {
+        records.extend(read_own(&archive, part, next)?.bytes);
+    }
+    Ok(Blob(records))
 }
 
 fn load<T: Stored>(data: &Path, damage: &mut Option<String>) -> Option<T> {

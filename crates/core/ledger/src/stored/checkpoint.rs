@@ -72,6 +72,16 @@ impl CheckpointImage {
         &self.header.state.watermark
     }
 
+    /// For an image that was made from a cut, which has no watermark.
+    pub fn with_watermark(mut self, watermark: crate::Watermark) -> Self {
+        self.header.state.books.watermark = watermark;
+        self
+    }
+
+    pub fn archive_digest(&self) -> model::ArchiveDigest {
+        self.header.state.archive_digest
+    }
+
     pub(crate) fn state(&self) -> &StoredState {
         &self.header.state
     }

@@ -150,6 +150,8 @@ fn announce(step: &Step, names: &[String]) {
         Step::Store(_) => "storing the plan on",
         Step::Convert(_) => "converting",
         Step::Start => "starting",
+        Step::Deliver { .. } => "copying the standby's cut to",
+        Step::CheckDelivery { .. } => "checking it on",
     };
     if !names.is_empty() {
         remark(format_args!("{action} {}", names.join(", ")));

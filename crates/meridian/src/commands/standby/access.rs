@@ -2,7 +2,7 @@
 //!
 //! A standby listens on no port, so whoever takes over the ledger's region cannot send it an order.
 
-use std::io;
+use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
 use backup::standby::{Found, Host, Step};
@@ -48,21 +48,35 @@ struct Request {
 
 impl AccessArgs {
     pub fn open(&self) -> Result<Access> {
-        let cluster = self.cluster.load()?;
-        let standby = cluster.standby_id().context(
-            "this is not a standby's cluster file; give the one that `meridian standby init` wrote",
-        )?;
-        let transport = match &self.shell {
-            Some(shell) => Transport::Shell(shell.clone()),
-            None => Transport::Lab(machines_of(&cluster)?.context(
-                "say how to reach the standby's machines, as in --shell 'ssh {host} sudo'",
-            )?),
-        };
-        Ok(Access { cluster, standby, transport })
+        Access::new(self.cluster.load()?, self.shell.as_deref())
     }
 }
 
 impl Access {
+    pub fn new(cluster: Cluster, shell: Option<&str>) -> Result<Self> {
+        let standby = cluster.standby_id().context(
+            "this is not a standby's cluster file; give the one that `meridian standby init` wrote",
+        )?;
+        let transport = match shell {
+            Some(shell) => Transport::Shell(shell.to_owned()),
+            None => Transport::Lab(machines_of(&cluster)?.context(
+                "say how to reach the standby's machines, as in --shell 'ssh {host} sudo'",
+            )?),
+        };
+        Ok(Self { cluster, standby, transport })
+    }
+
+    /// Asks them all at once, whichever fails.
+    pub fn inspect_data_machines(&self) -> Vec<(&str, Result<Found>)> {
+        thread::scope(|scope| {
+            let inspect = |name| (name, scope.spawn(move || self.perform(name, &Step::Inspect)));
+            let threads =
+                Vec::from_iter(self.cluster.data_nodes().map(|node| inspect(&*node.name)));
+            let joined = threads.into_iter();
+            joined.map(|(name, it)| (name, it.join().expect("a step does not panic"))).collect()
+        })
+    }
+
     pub fn perform(&self, name: &str, step: &Step) -> Result<Found> {
         let node = self.cluster.node(name)?;
         match &self.transport {

@@ -13,6 +13,7 @@ use ledger::OperatorName;
 use serde_json::json;
 use service::Role;
 
+pub use self::access::Access;
 use super::init::{Machines, bundle_steps};
 use super::node::NodeArgs;
 use super::recover::StepArgs;
@@ -132,6 +133,6 @@ fn remove(args: &ClusterArgs) -> Result<Report> {
     Ok(report)
 }
 
-fn time_text(time: ledger::Timestamp) -> String {
+pub fn time_text(time: ledger::Timestamp) -> String {
     api::admin_json::time(time.0)
 }

@@ -1,7 +1,7 @@
 //! `meridian standby promote`
 
 use super::{planned, time_text};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use backup::standby::{Candidate, Machines, Plan, Step};
 use config::{Cluster, Loss};
 use serde_json::json;
@@ -99,7 +99,7 @@ pub fn run(args: Args) -> Result<Report> {
         None => {
             let stopped = names_in(&machines.ledger()?, &args.stopped)?;
             machines.ensure_ledger_has_stopped(&stopped)?;
-            let shown = machines.candidate()?;
+            let shown = machines.candidate().context("restore a backup instead")?;
             let consequences = consequences(&machines, &shown)?;
             if args.dry_run {
                 let json = json!({ "dry_run": true, "cut_time": time_text(shown.position.time), "loss": shown.loss });

@@ -1,10 +1,8 @@
 //! `meridian standby status`
 
-use std::thread;
-
 use super::time_text;
 use anyhow::Result;
-use backup::standby::{Found, Step};
+use backup::standby::Found;
 use serde_json::json;
 use service::STANDBY_LAG_MAX_MS;
 
@@ -30,14 +28,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Report> {
     let access = &args.access.open()?;
-    let machines: Vec<_> = thread::scope(|scope| {
-        let inspect = |name| (name, scope.spawn(move || access.perform(name, &Step::Inspect)));
-        let threads = Vec::from_iter(access.cluster.data_nodes().map(|node| inspect(&*node.name)));
-        threads
-            .into_iter()
-            .map(|(name, thread)| (name, thread.join().expect("a step does not panic")))
-            .collect()
-    });
+    let machines = access.inspect_data_machines();
     let reached = machines.iter().filter_map(|(_, found)| found.as_ref().ok());
     let following = reached.filter(|found| state(found).0 == "following");
     let lag_ms = following.filter_map(|found| found.lag_ms).min();
