@@ -158,6 +158,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1320 A checkpoint is due by the time that a restart would replay](decisions/1320-a-checkpoint-is-due-by-replay-time.md)
 - [1321 A replica that is far behind copies, although the log reaches it](decisions/1321-a-site-that-is-far-behind-copies.md)
 - [1570 One machine keeps the link busy while its site catches up](decisions/1570-one-machine-keeps-the-link-busy.md)
+- [1740 Dead files are freed more slowly, and a rejoin's worst second is the disk's](decisions/1740-dead-files-are-freed-more-slowly.md)
 - [1322 Learners write every 20 ms unless a neighbour stalls](decisions/1322-lazier-learners-and-kept-segments.md)
 
 ### Threads and latency

@@ -17,6 +17,7 @@ After a cut, each answer now [waits for the witness](replication-6-the-side-with
 In part. A starting node read its log in pieces of 32 MiB, which held up every fsync on the shared disk. [248](../decisions/248-what-a-returning-node-costs.md) has that.
 Catching up now also writes less, and more evenly. [303](../decisions/303-catching-up-writes-less-and-evenly.md) has what remains: the second in which a leader is killed, the start of three nodes on one machine, and a shared disk that cannot sustain their replay.
 `leader-kill` and `rolling-restart` each passed their last run at full size, which is too few runs to rule out a miss in one of nine.
+[1740](../decisions/1740-dead-files-are-freed-more-slowly.md) traced two rejoins, whose worst seconds had 61 and 84 ms. The shared disk itself became slower in them, and that remains.
 
 ## Tests
 The fault is a time on a full-size cluster, which does not fit into CI. `transfers_take_under_20_ms_while_a_site_catches_up` runs `drill rejoin` as [a long run](../../CONTRIBUTING.md#build-and-test), and is expected to fail.

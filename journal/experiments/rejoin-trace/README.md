@@ -1,6 +1,6 @@
 # A trace of a rejoin
 
-`run.sh` runs a drill until the site is back. `trace.py` prints a line for each second among the drill's own.
+`run.sh` runs a drill until the site is back. `trace.py` prints a line for each second among the drill's own. [1740](../../decisions/1740-dead-files-are-freed-more-slowly.md) has what it showed.
 
 ```sh
 ./run.sh target/release/meridian /tmp/trace rejoin
@@ -13,5 +13,5 @@
 | `d`, `f` | Discards as MiB, requests and ms. Flushes as requests and ms |
 | `cpu`, `sys`, `idle`, `st` | Cores of site A and site B, in the kernel, and idle. Stolen ticks |
 | `(a.NAME 50%)` | The busiest thread |
-| `b.copy80` | MiB that a site's threads of that name have dirtied |
+| `b.copy80` | MiB that a site's threads of that name have dirtied, if the kernel counts that |
 | `[a.log-800]` | MiB by which those folders have shrunk |
