@@ -59,6 +59,7 @@ pub async fn discover(
         topology_version: 0,
         filter_memory_mib: None,
         witness_space_mib: None,
+        awaited_followers: Default::default(),
         nodes: Vec::new(),
         members: BTreeMap::new(),
     };

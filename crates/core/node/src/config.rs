@@ -1,6 +1,6 @@
 //! The settings that a node is given when it starts.
 
-use ledger::{PartitionId, Placement};
+use ledger::{MemberId, PartitionId, Placement};
 use replication::{NodeId, Topology};
 
 use crate::{Tuning, group};
@@ -14,6 +14,8 @@ pub struct Config {
     pub placement: Placement,
     /// Whether a new ledger has the two-person rule, if this node logs its first entry.
     pub begins_with_two_person: bool,
+    /// The members whose followers the ledger waits for after a full stop: see `resumption`.
+    pub awaited_followers: Vec<MemberId>,
     pub tuning: Tuning,
 }
 

@@ -10,7 +10,7 @@
 //!
 //! A batch that is not urgent wakes no thread, and is taken with the next one that is.
 
-use ledger::{ArchiveOffset, CallRef, FeedNews, PartitionId};
+use ledger::{ArchiveOffset, CallRef, FeedNews, MemberId, PartitionId};
 use replication::{Proof, Route};
 use service::Reply;
 use smallvec::SmallVec;
@@ -128,6 +128,8 @@ impl FromGateway {
 pub(crate) enum GatewayOrder {
     Ask(CallId, Question),
     ProveLoss(Proof),
+    /// See [`crate::resumption::Resumption::hear_follower`]. Execution keeps this one.
+    HearFollower(MemberId),
     /// An input that was given to the gateway, which takes no other until it has been answered.
     Input(Input),
 }

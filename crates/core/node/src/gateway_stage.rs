@@ -195,6 +195,7 @@ impl GatewayStage {
             self.has_proved_a_loss = true;
             self.orders.push(GatewayOrder::ProveLoss(proof));
         }
+        self.orders.extend(self.outbox.followers.drain(..).map(GatewayOrder::HearFollower));
         let service =
             if self.has_proved_a_loss { Service::Stopped } else { self.outbox.view.service };
         self.gateway.set_service(service, &self.config, &mut self.outbox);

@@ -5,6 +5,9 @@
 //! cursors may prove a loss (`gateway::queries::feed`), and it waits until a known standby has said how much it has.
 //! One machine cannot speak for the standby, since it may be empty or behind. So the others of its site are awaited too.
 //!
+//! Most followers get only a second. Those of the members that any node's configuration names are awaited like the
+//! standby, until each member has sent a cursor from before the stop and every partition has accepted it.
+//!
 //! Invariant: a node answers other calls only once it has waited for both, or has heard from a node that has. So any
 //! data node that runs on spares the others the wait, and no commit ever waits for the standby.
 //!
@@ -12,14 +15,17 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{ArchiveOffset, Epoch, PartitionId};
-use service::{Mode, StandbyReport, StandbyStop, Status};
+use ledger::{ArchiveOffset, Epoch, MemberId, PartitionId};
+use service::{StandbyReport, StandbyStop, Status};
 
-use crate::Time;
 use crate::message::Resumed;
+use crate::{Config, Time};
 
 /// Each machine of a standby reports at least twice in this time. The first site to be heard may be behind the other.
 const HEAR_STANDBY_FOR: Time = Time::from_millis(500);
+
+const VOUCH: &str = "see that every machine of the ledger has its newest disk, and have two operators run \
+                     `meridian vouch all`";
 
 /// Which calls a gateway takes.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -53,6 +59,9 @@ pub(crate) struct Resumption {
     has_resumed: bool,
     /// Since when feeds can be served. Only a leader knows that it has executed the whole log.
     ready_since: Option<Time>,
+    /// The members whose followers are awaited, whether each has been heard, and when the last one was.
+    has_followed: BTreeMap<MemberId, bool>,
+    follower_heard_at: Time,
     /// For each partition, the greatest end of its archive on any node, and on any machine of the standby.
     ends: Vec<ArchiveOffset>,
     standby_ends: Vec<ArchiveOffset>,
@@ -62,16 +71,19 @@ pub(crate) struct Resumption {
     has_reported: BTreeMap<String, bool>,
     /// The first machine of the standby that has met another history.
     first_to_stop: Option<String>,
-    /// Whether operators have said that the disks are the newest. That stands in for a standby that is silent.
+    /// Whether operators have said that the disks are the newest. That stands in for a standby or a follower that is silent.
     is_vouched_for: bool,
 }
 
 impl Resumption {
-    pub fn new(partitions: usize, await_followers_for: Time) -> Self {
+    pub fn new(config: &Config) -> Self {
+        let partitions = config.placement.all().count();
         Self {
-            await_followers_for,
+            await_followers_for: config.tuning.await_followers_for,
             has_resumed: false,
             ready_since: None,
+            has_followed: config.awaited_followers.iter().map(|&member| (member, false)).collect(),
+            follower_heard_at: Time::ZERO,
             ends: vec![ArchiveOffset(0); partitions],
             standby_ends: vec![ArchiveOffset(0); partitions],
             has_standby: false,
@@ -134,13 +146,32 @@ impl Resumption {
             || is_awaited
     }
 
+    /// The ledger has all that a cursor of this member has passed. The member may have other followers, which are
+    /// further on and come back with this one, so the time for all followers begins anew.
+    pub fn hear_follower(&mut self, member: MemberId, now: Time) {
+        if let Some(has_followed @ false) = self.has_followed.get_mut(&member) {
+            (*has_followed, self.follower_heard_at) = (true, now);
+        }
+    }
+
+    /// What this node tells its peers while it waits, given the ends of its own archives.
+    pub fn not_yet(&self, ends: Vec<(PartitionId, ArchiveOffset)>) -> Resumed {
+        Resumed::NotYet { ends, has_followed: self.has_followed.clone() }
+    }
+
     /// Takes the word of a peer, or of this node's own replicas.
-    pub fn hear(&mut self, resumed: &Resumed) {
+    pub fn hear(&mut self, resumed: &Resumed, now: Time) {
         match resumed {
             Resumed::Yes => self.has_resumed = true,
-            Resumed::NotYet(ends) => {
+            Resumed::NotYet { ends, has_followed } => {
                 for &(partition, reported) in ends {
                     self.raise_end(partition, reported);
+                }
+                for (&member, &has_followed) in has_followed {
+                    self.has_followed.entry(member).or_default();
+                    if has_followed {
+                        self.hear_follower(member, now);
+                    }
                 }
             }
         }
@@ -160,10 +191,13 @@ impl Resumption {
     }
 
     pub fn service(&self, now: Time) -> Service {
-        let awaits_followers = !self.await_followers_for.is_zero()
-            && self.ready_since.is_none_or(|since| now < since + self.await_followers_for);
+        let is_recent =
+            |since: Time| now < since.max(self.follower_heard_at) + self.await_followers_for;
+        let awaits_followers =
+            !self.await_followers_for.is_zero() && self.ready_since.is_none_or(is_recent);
         match self.standby_wait(now) {
             _ if self.has_resumed => Service::Full,
+            _ if self.silent_members().next().is_some() => Service::FeedsOnly,
             Some(StandbyWait::Unheard | StandbyWait::Ahead) => Service::FeedsOnly,
             Some(StandbyWait::BeingHeard) => Service::FeedsFirst,
             None if awaits_followers => Service::FeedsFirst,
@@ -188,15 +222,32 @@ impl Resumption {
         self.has_reported.iter().filter(|(_, has)| !**has).map(|(name, _)| name.as_str())
     }
 
-    pub fn add_to(&self, status: &mut Status, now: Time) {
+    fn silent_members(&self) -> impl Iterator<Item = MemberId> {
+        let is_awaited = !self.has_resumed && !self.is_vouched_for;
+        self.has_followed.iter().filter(move |(_, has)| is_awaited && !**has).map(|(&it, _)| it)
+    }
+
+    pub fn add_to(&self, status: &mut Status, serves_feeds: bool, now: Time) {
+        self.add_standby_to(status, now);
+        let silent = Vec::from_iter(self.silent_members().map(|it| format!("member {it}")));
+        if !silent.is_empty() {
+            status.make_unavailable(format!(
+                "{} to follow the feed with a cursor from before every node restarted. Have the follower started, \
+                 or {VOUCH}",
+                silent.join(" and ")
+            ));
+            status.admits_followers = serves_feeds;
+        }
+    }
+
+    fn add_standby_to(&self, status: &mut Status, now: Time) {
         let awaited = match self.standby_wait(now) {
             Some(StandbyWait::Unheard) => {
                 let silent = Vec::from_iter(self.silent_machines()).join(", ");
                 let silent = if silent.is_empty() { "any of its machines" } else { &silent };
                 format!(
                     "the standby to say what it has, because every node has restarted, and has not heard from \
-                     {silent}. Start them or repair their link, or see that every machine of the ledger has its \
-                     newest disk, and have two operators run `meridian vouch all`"
+                     {silent}. Start them or repair their link, or {VOUCH}"
                 )
             }
             Some(StandbyWait::Ahead) => {
@@ -204,7 +255,6 @@ impl Resumption {
             }
             Some(StandbyWait::BeingHeard) | None => return,
         };
-        status.mode = Mode::Unavailable;
-        status.waiting_for.push(awaited);
+        status.make_unavailable(awaited);
     }
 }

@@ -182,6 +182,7 @@ pub(crate) fn status(
         lost_ledger: None,
         unconfirmed: Default::default(),
         has_caps: false,
+        admits_followers: false,
         standby: None,
         holds: Default::default(),
         warnings: Vec::new(),

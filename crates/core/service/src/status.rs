@@ -53,6 +53,10 @@ pub struct Status {
     /// Whether any member has a net debit cap, by the reporting node's replicas. Only that node's metrics use it.
     #[serde(skip)]
     pub has_caps: bool,
+    /// Whether the ledger waits for followers of feeds, and the reporting node could serve them. A load balancer must then
+    /// let them in. Only that node's readiness uses it.
+    #[serde(skip)]
+    pub admits_followers: bool,
     /// The version of the ledger's rules that is in force. It is `None` at the witness, and at a node
     /// that has executed nothing yet.
     pub rules: Option<u8>,
@@ -173,9 +177,15 @@ impl Status {
         self.mode != Mode::Unavailable && self.grant.is_none()
     }
 
+    /// Records a reason why the reporting node answers nobody.
+    pub fn make_unavailable(&mut self, waiting_for: String) {
+        (self.mode, self.admits_followers) = (Mode::Unavailable, false);
+        self.waiting_for.push(waiting_for);
+    }
+
     /// Whether a load balancer should send calls to the reporting node.
     pub fn is_ready(&self) -> bool {
-        self.mode != Mode::Unavailable
+        (self.mode != Mode::Unavailable || self.admits_followers)
             && !self.draining
             && self.nodes.iter().any(|node| node.name == self.seen_by && node.ready)
     }

@@ -3,6 +3,8 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use service::Caller;
@@ -98,6 +100,69 @@ fn a_followers_cursor_stops_a_ledger_whose_disks_have_gone_back_until_a_recovery
     assert!(!ask(&dir, "status").to_string().contains("LOST"));
 }
 
+fn name_member_7(dir: &TestDir) {
+    let mut cluster = dir.cluster();
+    cluster.awaited_followers.insert(cluster.id, vec![7.try_into().unwrap()]);
+    cluster.save().unwrap();
+}
+
+const WAIT_FOR_MEMBER_7: &str = "member 7 to follow the feed";
+
+#[test]
+fn a_named_members_late_follower_stops_a_ledger_whose_disks_have_gone_back_before_it_answers_anybody()
+ {
+    let dir = start_lab(2);
+    let cursor = lose_a_payment(&dir, || cursor_after_the_payment(&dir));
+    name_member_7(&dir);
+    lab(&dir, &["start all"]);
+    let get = |request: &str| https_once(&dir.cluster(), member(7), "b1", request, "");
+    // A load balancer lets followers in, and one that begins only now has nothing to show.
+    until(|| get("GET /readyz").is_ok_and(|(status, _)| status == 200));
+    (0..3).fold(String::new(), |after, _| {
+        let page = https(&dir.cluster(), member(7), "b1", &feed(&after), &Value::Null).unwrap().1;
+        page["next"].as_str().unwrap().to_owned()
+    });
+    // The other followers' second passes.
+    thread::sleep(Duration::from_secs(2));
+    expect_a_stop(&dir, WAIT_FOR_MEMBER_7);
+    follow_until_the_ledger_stops(&dir, &cursor);
+    expect_a_stop(&dir, "a feed cursor of member 7");
+
+    // Nobody has a cursor of the new ledger, so that waits for nobody.
+    dir.succeed("recover --yes --accept-loss any --timeout 60 --cluster lab.json");
+    assert_eq!(crate::recovery::balance(&dir, 1), 1_000);
+}
+
+#[test]
+fn a_sound_ledger_waits_for_a_named_follower_until_it_comes_or_operators_vouch() {
+    let dir = start_lab(2);
+    assert_eq!(pay(&dir, 1, [1, 2], 1_000)["outcome"], "settled");
+    let cursor = cursor_after_the_payment(&dir);
+    name_member_7(&dir);
+    lab(&dir, &["kill all", "start all"]);
+    expect_a_stop(&dir, WAIT_FOR_MEMBER_7);
+    until(|| {
+        https_once(&dir.cluster(), member(7), "a2", &feed(&cursor), "")
+            .is_ok_and(|(status, _)| status == 200)
+    });
+    assert_eq!(pay(&dir, 3, [2, 3], 1)["outcome"], "settled");
+
+    lab(&dir, &["kill all", "start all"]);
+    expect_a_stop(&dir, WAIT_FOR_MEMBER_7);
+    vouch_for_every_disk(&dir);
+    assert_eq!(pay(&dir, 4, [2, 3], 1)["outcome"], "settled");
+}
+
+fn vouch_for_every_disk(dir: &TestDir) {
+    for name in ["alice", "bob"] {
+        dir.succeed(&format!("certs issue --operator {name} --role cluster --cluster lab.json"));
+    }
+    until(|| {
+        ["alice", "bob"].map(|name| ask(dir, &format!("vouch all --as {name}")))[1]["serves"]
+            == true
+    });
+}
+
 #[test]
 fn a_restore_announces_the_loss_that_a_cursor_has_proved() {
     let dir = start_lab(1);
@@ -143,13 +208,7 @@ fn a_standby_stops_a_ledger_that_has_resumed_without_it_and_overtaken_it() {
     lose_a_payment(&dir, || dir.lab().await_standby().unwrap());
     lab(&dir, &["kill standby", "start all"]);
     expect_a_stop(&dir, "the standby to say what it has");
-    for name in ["alice", "bob"] {
-        dir.succeed(&format!("certs issue --operator {name} --role cluster --cluster lab.json"));
-    }
-    until(|| {
-        ["alice", "bob"].map(|name| ask(&dir, &format!("vouch all --as {name}")))[1]["serves"]
-            == true
-    });
+    vouch_for_every_disk(&dir);
     dir.succeed("cutoff take --cluster lab.json --timeout 60");
     for id in 10..20 {
         assert_eq!(pay(&dir, id, [1, 2 + id as u64 % 2], 1)["outcome"], "settled");

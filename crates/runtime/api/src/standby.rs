@@ -11,7 +11,7 @@ use config::{Policy, PolicyFile};
 use ledger::{CutTag, Epoch, PartitionId, StandbyCut};
 use schemars::JsonSchema;
 use serde::Serialize;
-use service::{Mode, StandbyMachine, StandbyReport, StandbyStatus, Status};
+use service::{StandbyMachine, StandbyReport, StandbyStatus, Status};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use uuid::Uuid;
@@ -136,8 +136,7 @@ impl StandbyLink {
     pub fn add_to(&self, status: &mut Status, policy: &Policy) {
         let closure = policy.closure_of(self.ledger);
         if closure.is_closed() {
-            status.mode = Mode::Unavailable;
-            status.waiting_for.push(match closure.is_final {
+            status.make_unavailable(match closure.is_final {
                 true => "an operator to stop these machines, because the ledger has moved to its standby".into(),
                 false => "`meridian standby promote --planned` to finish, or for `meridian standby reopen`".into(),
             });

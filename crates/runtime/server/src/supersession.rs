@@ -20,7 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use anyhow::{Context, Result};
 use config::{Certificate, Cluster, Identity, Notary, PolicyFile, Serial, Signed, Site};
 use serde::{Deserialize, Serialize};
-use service::{Mode, Status};
+use service::Status;
 use uuid::Uuid;
 
 /// The news that another ledger has replaced this node's.
@@ -41,8 +41,8 @@ impl Superseded {
     }
 
     pub fn add_to(&self, status: &mut Status) {
-        status.mode = Mode::Unavailable;
-        status.waiting_for = vec![format!("an operator, because {}", self.explain())];
+        status.waiting_for.clear();
+        status.make_unavailable(format!("an operator, because {}", self.explain()));
     }
 
     fn explain(&self) -> String {

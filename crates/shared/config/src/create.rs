@@ -101,6 +101,7 @@ impl Cluster {
             topology_version: 0,
             filter_memory_mib: None,
             witness_space_mib: None,
+            awaited_followers: Default::default(),
             nodes: nodes.into_iter().map(|plan| plan.lay_out(file)).collect(),
             members: Default::default(),
         }

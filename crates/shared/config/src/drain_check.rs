@@ -120,6 +120,7 @@ mod tests {
                 lost_ledger: None,
                 unconfirmed: Default::default(),
                 has_caps: false,
+                admits_followers: false,
                 holds: Default::default(),
                 warnings: Vec::new(),
                 rules: None,

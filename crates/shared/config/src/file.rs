@@ -61,6 +61,14 @@ pub struct Cluster {
     /// The witness's space for a lone site's entries: see [`Self::witness_bytes`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub witness_space_mib: Option<u32>,
+    // No member is named by default, because each one's follower can then keep the ledger waiting after every full
+    // stop, until two operators vouch. Naming one gains that no transfer which it has read is ever spent again from
+    // earlier disks, however late it reconnects. Name one or two reliable members if machines could be restored from
+    // snapshots, and there is no standby. See journal/decisions/1760-wait-for-named-followers.md.
+    /// By ledger ID, the members whose followers that ledger waits for after a full stop. A successor does not, because
+    /// no follower has a cursor of it yet.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub awaited_followers: BTreeMap<Uuid, Vec<MemberId>>,
     /// The certificate authority's certificate, which has signed all the others.
     pub ca: PathBuf,
     /// The certificate authority's private key, which is needed only to issue certificates.

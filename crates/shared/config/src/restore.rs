@@ -45,6 +45,10 @@ impl Cluster {
         cluster.keeps_two_person = predecessor.is_some_and(|it| it.keeps_two_person);
         cluster.filter_memory_mib = predecessor.and_then(|it| it.filter_memory_mib);
         cluster.witness_space_mib = predecessor.and_then(|it| it.witness_space_mib);
+        // The nodes then warn that these are no longer awaited.
+        cluster
+            .awaited_followers
+            .extend(predecessor.into_iter().flat_map(|it| it.awaited_followers.clone()));
         match predecessor.filter(|_| origin == Origin::Restore) {
             Some(predecessor) => {
                 cluster.inherit(predecessor)?;

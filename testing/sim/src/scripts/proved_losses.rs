@@ -2,17 +2,18 @@
 //!
 //! No run may lose a commit, so no disk goes back here. The evidence is made up instead, which looks the same to the nodes.
 
-use ledger::ArchiveOffset;
+use ledger::{ArchiveOffset, MemberId};
 use node::{CallId, Input};
 use service::{
-    Call, Caller, FeedQuery, PartitionPosition, Reply, StandbyPosition, StandbyReport, StandbyStop,
+    Call, Caller, Cursor, FeedQuery, PartitionPosition, Reply, StandbyPosition, StandbyReport,
+    StandbyStop,
 };
 
 use super::helpers::P0;
 use super::recoveries::recover;
 use super::scripts;
 use crate::clock::ms;
-use crate::failure::check;
+use crate::failure::{check, fail};
 use crate::faults::BadDisk;
 use crate::nodes::*;
 use crate::world::World;
@@ -21,6 +22,10 @@ scripts![
     follower_that_keeps_trying_stops_the_ledger_before_any_transfer_settles,
     follower_stops_a_ledger_whose_partitions_are_apart: SixMachines,
     follower_stops_a_lone_site_and_the_other_when_it_returns,
+    named_follower_stops_the_ledger_however_late_it_comes,
+    ledger_resumes_only_once_every_named_member_has_sent_a_cursor_from_before_the_stop: SixMachines,
+    second_follower_of_a_named_member_stops_the_ledger_after_the_first_has_found_no_loss,
+    member_that_only_one_node_names_is_awaited_until_operators_vouch_for_every_disk,
     node_that_restarts_alone_does_not_wait_for_followers_or_the_standby,
     ledger_resumes_after_a_full_stop_only_once_its_standby_has_reported,
     empty_machine_of_the_standby_does_not_speak_for_its_site,
@@ -93,7 +98,7 @@ fn expect_a_stop_until_a_recovery(world: &mut World, reason: &str) {
     world.expect_refusal_at(DATA);
     data_nodes(world).iter().for_each(|node| world.expect_reason(node.into(), reason));
     world.expect_reason(W, "to take calls");
-    world.has_standby = false;
+    (world.has_standby, world.setup.awaited_followers) = Default::default();
     let risk = recover(world, Nodes::default()).risk;
     check!(
         risk.as_ref().is_some_and(|risk| risk.since.is_none()),
@@ -121,7 +126,117 @@ fn follower_stops_a_lone_site_and_the_other_when_it_returns(world: &mut World) {
     expect_a_stop_until_a_recovery(world, "a feed cursor of member");
 }
 
+fn member_without_accounts() -> MemberId {
+    999.try_into().expect("it is a member's number")
+}
+
+/// Returns the cursor that follows one page.
+fn read_a_page(
+    world: &mut World,
+    node: Nodes,
+    caller: Caller,
+    member: MemberId,
+    after: Cursor,
+) -> Cursor {
+    let call = world.call(node.id(), caller, Call::LiveFeed(FeedQuery { member, after, limit: 2 }));
+    world.expect("the feed is answered", |world| world.clients.reply(call).is_some());
+    match world.clients.reply(call) {
+        Some(Reply::Feed(page)) => page.next.clone(),
+        reply => fail!(Stuck, "a follower is told {reply:?}"),
+    }
+}
+
+fn follow(world: &mut World, node: Nodes, member: MemberId, after: Cursor) -> Cursor {
+    read_a_page(world, node, Caller::Member(member), member, after)
+}
+
+fn expect_a_wait_for(world: &mut World, member: MemberId) {
+    world.wait(2_000..=2_100);
+    world.expect_refusal_at(DATA);
+    for node in data_nodes(world).iter() {
+        world.expect_reason(node.into(), &format!("member {member} to follow the feed"));
+        check!(
+            world.node(node).is_some_and(|it| it.status().is_ready()),
+            "a load balancer would keep followers from {node:?}"
+        );
+    }
+}
+
+/// Names the member, and returns its follower's cursor from before the stop.
+fn name_a_member(world: &mut World, member: MemberId) -> Cursor {
+    world.setup.awaited_followers.push(member);
+    follow(world, A1, member, Cursor::default())
+}
+
+fn restart_without_the_named_follower(world: &mut World) -> (MemberId, Cursor) {
+    let member = world.openings()[0].member;
+    let cursor = name_a_member(world, member);
+    stop_everything(world);
+    world.start(ALL);
+    expect_a_wait_for(world, member);
+    (member, cursor)
+}
+
+fn named_follower_stops_the_ledger_however_late_it_comes(world: &mut World) {
+    restart_without_the_named_follower(world);
+    race_a_follower_against_a_payer(world);
+    expect_a_stop_until_a_recovery(world, "a feed cursor of member");
+}
+
+fn ledger_resumes_only_once_every_named_member_has_sent_a_cursor_from_before_the_stop(
+    world: &mut World,
+) {
+    let other = member_without_accounts();
+    let others_cursor = name_a_member(world, other);
+    stop_everything(world);
+    world.start(ALL);
+    expect_a_wait_for(world, other);
+    // Neither a reader that has seen nothing, nor an operator, speaks for the member's follower.
+    (0..3).fold(Cursor::default(), |after, _| follow(world, A2, other, after));
+    read_a_page(world, A2, Caller::Operator, other, others_cursor.clone());
+    expect_a_wait_for(world, other);
+    follow(world, B2, other, others_cursor.clone());
+    world.resume();
+
+    // Each stop needs every member's word again, and each may give it to another node.
+    world.setup.awaited_followers.clear();
+    let member = world.openings()[0].member;
+    let cursor = name_a_member(world, member);
+    world.setup.awaited_followers.push(other);
+    stop_everything(world);
+    world.start(ALL);
+    expect_a_wait_for(world, other);
+    follow(world, A3, other, others_cursor);
+    expect_a_wait_for(world, member);
+    follow(world, B1, member, cursor);
+    world.resume();
+}
+
+fn second_follower_of_a_named_member_stops_the_ledger_after_the_first_has_found_no_loss(
+    world: &mut World,
+) {
+    let (member, cursor) = restart_without_the_named_follower(world);
+    follow(world, B1, member, cursor);
+    race_a_follower_against_a_payer(world);
+    expect_a_stop_until_a_recovery(world, "a feed cursor of member");
+}
+
+fn member_that_only_one_node_names_is_awaited_until_operators_vouch_for_every_disk(
+    world: &mut World,
+) {
+    stop_everything(world);
+    world.start(ALL - B3);
+    world.setup.awaited_followers.push(member_without_accounts());
+    world.start(B3);
+    expect_a_wait_for(world, member_without_accounts());
+    world.vouch(ALL - B3);
+    world.expect_refusal_at(DATA);
+    world.vouch(ALL);
+    world.resume();
+}
+
 fn node_that_restarts_alone_does_not_wait_for_followers_or_the_standby(world: &mut World) {
+    world.setup.awaited_followers.push(member_without_accounts());
     (world.setup.tuning.await_followers_for, world.has_standby) = (ms(3_600_000), true);
     for node in (DATA & world.setup.nodes).iter() {
         world.restart(node.into());

@@ -24,21 +24,23 @@ impl ExecutionStage {
         }
     }
 
+    pub(super) fn is_led(&self) -> bool {
+        self.outbox.routes.iter().all(|route| matches!(route, Route::Leader { .. }))
+    }
+
     pub(super) fn review_resumption(&mut self) {
         if !self.resumption.has_resumed() {
-            let is_led =
-                self.outbox.routes.iter().all(|route| matches!(route, Route::Leader { .. }));
             let has_replayed = |replica: &&Replica| {
                 replica.last_proposed().is_some_and(|last| replica.ledger().epoch() >= last)
             };
-            let leader = self.replicas.values().find(has_replayed).filter(|_| is_led);
+            let leader = self.replicas.values().find(has_replayed).filter(|_| self.is_led());
             // A ledger that has logged nothing has no money that could be spent again.
             let is_new = leader.is_some_and(|leader| leader.ledger().epoch() == Epoch::default());
             let ends =
                 self.replicas.values().map(|replica| (replica.id, replica.ledger().archive_end()));
             self.exchange.resumed =
-                if is_new { Resumed::Yes } else { Resumed::NotYet(ends.collect()) };
-            self.resumption.hear(&self.exchange.resumed);
+                if is_new { Resumed::Yes } else { self.resumption.not_yet(ends.collect()) };
+            self.resumption.hear(&self.exchange.resumed, self.outbox.now);
             let is_vouched_for = self.replicator.are_all_disks_vouched_for();
             self.resumption.review(leader.is_some(), is_vouched_for, self.outbox.now);
         }

@@ -49,6 +49,7 @@ impl ExecutionStage {
             match order {
                 GatewayOrder::Ask(call, it) => self.replicator.order(Order::Ask(call, it)),
                 GatewayOrder::ProveLoss(proof) => self.prove_loss(proof),
+                GatewayOrder::HearFollower(member) => self.resumption.hear_follower(member, now),
                 GatewayOrder::Input(input) => self.replicator.order(Order::Input(input)),
             }
         }

@@ -194,7 +194,7 @@ impl ExecutionStage {
         for (partition, replica) in &mut self.replicas {
             replica.set_answering(from, progress.answers_from.contains(partition));
         }
-        self.resumption.hear(&progress.resumed);
+        self.resumption.hear(&progress.resumed, self.outbox.now);
         self.exchange.receive(from, progress, self.outbox.now);
     }
 

@@ -103,10 +103,7 @@ impl ExecutionStage {
             announced: Epoch::default(),
             leaving: Vec::new(),
             gateway: GatewayLink::default(),
-            resumption: Resumption::new(
-                config.placement.all().count(),
-                config.tuning.await_followers_for,
-            ),
+            resumption: Resumption::new(&config),
             has_proved_a_loss: false,
             state_transfers: StateTransfers::default(),
             wanted_fetches: Vec::new(),
@@ -130,7 +127,8 @@ impl ExecutionStage {
             status::status(overview, state_transfers, clocks, topology, config.me, outbox.now);
         self.reserve.add_to(&mut status, topology, outbox);
         if config.me != topology.witness() && !self.replicator.is_loss_proved() {
-            self.resumption.add_to(&mut status, outbox.now);
+            let serves_feeds = self.is_led() && !self.replicator.is_isolated();
+            self.resumption.add_to(&mut status, serves_feeds, outbox.now);
         }
         self.offloading.add_to(&mut status, topology, outbox.now);
         for ledger in self.replicas.values().map(Replica::ledger) {

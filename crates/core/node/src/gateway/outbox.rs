@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::mem;
 
-use ledger::{CallRef, Command, PartitionId, Placement};
+use ledger::{CallRef, Command, MemberId, PartitionId, Placement};
 use replication::{NodeId, Proof};
 
 use crate::gateway_handover::GatewayView;
@@ -19,6 +19,8 @@ pub(crate) struct Outbox {
     pub view: GatewayView,
     /// A proof of a loss that has yet to be handed over.
     pub proof: Option<Proof>,
+    /// Likewise the members whose cursors have been accepted while the ledger has not resumed.
+    pub followers: Vec<MemberId>,
     /// The commands since the last [`Self::batch_staged`]. The gateway may take a task's out again.
     pub staged: Vec<Staged>,
     pub offers: Vec<Sealed<Offer>>,
@@ -28,8 +30,8 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn new(me: NodeId, placement: Placement, view: GatewayView, now: Time) -> Self {
-        let (staged, offers, errands, effects) = Default::default();
-        Self { me, placement, now, view, proof: None, staged, offers, errands, effects }
+        let (followers, staged, offers, errands, effects) = Default::default();
+        Self { me, placement, now, view, proof: None, followers, staged, offers, errands, effects }
     }
 
     pub fn log(&mut self, partition: PartitionId, command: Command) {

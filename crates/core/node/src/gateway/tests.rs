@@ -47,7 +47,14 @@ impl Fixture {
         let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
         let tuning = Tuning { concurrency_min: 1, ..Tuning::default() };
         let (config, mut outbox) = (
-            Config { me, ledger_id: 0, placement, begins_with_two_person: false, tuning },
+            Config {
+                me,
+                ledger_id: 0,
+                placement,
+                begins_with_two_person: false,
+                awaited_followers: Vec::new(),
+                tuning,
+            },
             Outbox::for_tests(me),
         );
         outbox.view.routes[0] = route;

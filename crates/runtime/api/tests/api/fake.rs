@@ -366,6 +366,7 @@ impl State {
             lost_ledger: None,
             unconfirmed: Default::default(),
             has_caps: false,
+            admits_followers: false,
             standby: None,
             holds: Default::default(),
             warnings: Vec::new(),

@@ -95,6 +95,7 @@ impl Stage {
             ledger_id: 1,
             placement: placement(),
             begins_with_two_person: false,
+            awaited_followers: Vec::new(),
             tuning: tuning.clone(),
         };
         let in_turn = |chores: Vec<_>| chores.into_iter().map(crate::Chore::run).collect();

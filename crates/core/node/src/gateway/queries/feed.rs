@@ -13,6 +13,10 @@
 //! - The member itself sends it. The key that signs cursors is in every backup, so an operator could make one up.
 //! - Two replicas refuse it, since one may be damaged. One that is merely behind refuses nothing until it has passed
 //!   a barrier.
+//!
+//! A cursor that meets the first two conditions, and is accepted, ends the wait for its member after a full stop: see
+//! `resumption`. While the ledger waits, no other cursor is exchanged for one that names it. Otherwise a reader that had
+//! seen nothing would end the wait with its second page.
 
 mod live;
 
@@ -30,9 +34,9 @@ pub(in crate::gateway) use self::live::LiveFeeds;
 use super::HistoryQuery;
 use super::cursor::CursorCodec;
 use crate::gateway::Outbox;
-use crate::gateway_handover::GatewayView;
 use crate::message::{Query, Request, Response};
 use crate::outbox::Source;
+use crate::resumption::Service;
 
 #[derive(Serialize)]
 pub(in crate::gateway) struct Feed {
@@ -118,7 +122,7 @@ impl Feed {
     /// Takes what the gateway has in memory, and returns the page unless some partition must be scanned.
     ///
     /// Each partition first gets an equal share of the page, so that none falls behind the others.
-    pub fn read_tails(&mut self, tails: &mut LiveFeeds, view: &GatewayView) -> Option<Reply> {
+    pub fn read_tails(&mut self, tails: &mut LiveFeeds, outbox: &mut Outbox) -> Option<Reply> {
         let (member, completed, partitions) =
             (self.member, self.completed, self.stages.len() as u16);
         for (stage, share) in
@@ -128,23 +132,29 @@ impl Feed {
                 let (after, room) = (self.places[partition.index()], self.room);
                 let request = FeedRequest { member, after, completed, room, share };
                 if self.stages[partition.index()] == stage
-                    && let Some(result) = tails.read(partition, request, view)
+                    && let Some(result) = tails.read(partition, request, &outbox.view)
                 {
                     self.stages[partition.index()] = Stage::Asked;
                     self.take(result);
                 }
             }
         }
-        (!self.stages.contains(&Stage::Asked)).then(|| self.page())
+        (!self.stages.contains(&Stage::Asked)).then(|| self.page(outbox))
     }
 
-    fn page(&mut self) -> Reply {
+    fn page(&mut self, outbox: &mut Outbox) -> Reply {
+        let service = outbox.view.service;
+        if service != Service::Full && self.is_of_this_ledger && self.is_from_its_member {
+            outbox.followers.push(self.member);
+        }
+        let names_ledger = self.is_of_this_ledger || service != Service::FeedsOnly;
+        let issuer = if names_ledger { self.ledger } else { !self.ledger };
         let complete_through = self.complete_through();
         let completed = self.completed.max(complete_through.unwrap_or_default());
         Reply::Feed(Box::new(FeedPage {
             notices: mem::take(&mut self.notices),
             postings: mem::take(&mut self.postings),
-            next: self.codec.encode(&(self.ledger, completed, &self.places)),
+            next: self.codec.encode(&(issuer, completed, &self.places)),
             more: complete_through.is_none(),
             complete_through: complete_through.unwrap_or_default(),
         }))
@@ -268,7 +278,7 @@ impl HistoryQuery for Feed {
             self.ask(origin, outbox);
             return None;
         }
-        Some(self.page())
+        Some(self.page(outbox))
     }
 }
 

@@ -134,6 +134,7 @@ mod tests {
                 ledger_id,
                 placement,
                 begins_with_two_person: false,
+                awaited_followers: Vec::new(),
                 tuning: Default::default(),
             };
             let query = StatementQuery {
