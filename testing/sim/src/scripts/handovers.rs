@@ -50,6 +50,7 @@ scripts![
     holder_is_lost_while_the_witness_is_full,
     witness_that_was_full_protects_the_holder_again,
     holder_is_lost_while_the_other_site_is_down,
+    status_promises_no_handover_to_a_site_whose_machines_reach_only_the_witness,
     only_the_witness_has_the_last_entries_after_a_power_loss,
     only_the_witness_has_the_last_entries_of_a_dead_leader,
     lone_site_goes_back_beside_a_witness_that_has_missed_everything,
@@ -576,4 +577,24 @@ fn lone_site_that_is_overloaded_answers_some_calls_in_time(world: &mut World) {
         |sent: &&Sent| matches!(sent.reply, Some((_, Reply::Decided { replayed: false, .. })));
     let decided = world.clients.calls[first..].iter().filter(is_decided).count();
     check!(decided >= 12, "only {decided} new transfers are answered");
+}
+
+fn status_promises_no_handover_to_a_site_whose_machines_reach_only_the_witness(world: &mut World) {
+    let is_promised = |world: &World| {
+        ((A | W) & world.setup.nodes)
+            .iter()
+            .filter_map(|node| world.node(node))
+            .map(|node| node.status().protection.is_some_and(|it| it.automatic_handover))
+            .collect::<Vec<_>>()
+    };
+    cut_off_site_b(world);
+    world.reach("a handover is promised", |world| !is_promised(world).contains(&false));
+    world.cut(B1, B2 | B3);
+    world.cut(B2, B3);
+    world.wait_about_a_second();
+    check!(!is_promised(world).contains(&true), "a handover is promised to a site that is split");
+    check!(world.protection().is_protected, "the status says {:?}", world.protection());
+    world.reconnect(B2, B3);
+    world.expect("a handover is promised again", |world| !is_promised(world).contains(&false));
+    world.expect_handover();
 }

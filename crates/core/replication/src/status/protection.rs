@@ -32,13 +32,12 @@ pub fn of(cluster: &ClusterView) -> Option<Protection> {
     })
 }
 
-/// Whether the log lets the site without the grant be elected, and the witness hears that site.
+/// Whether the log lets the site without the grant be elected, and the witness hears enough of that site.
 fn has_heir(cluster: &ClusterView, group: GroupId) -> bool {
-    let is_heard = cluster
-        .grant()
-        .holder()
-        .is_some_and(|holder| cluster.witness_report(group).fit_heirs[holder.other() as usize]);
-    is_heard && may_be_elected(cluster, group)
+    let report = cluster.witness_report(group);
+    let is_heard =
+        cluster.grant().holder().is_some_and(|holder| report.fit_heirs[holder.other() as usize]);
+    is_heard && !report.is_heir_split && may_be_elected(cluster, group)
 }
 
 fn may_be_elected(cluster: &ClusterView, group: GroupId) -> bool {
@@ -64,7 +63,7 @@ pub fn why_no_handover(cluster: &ClusterView, group: GroupId) -> Option<String> 
             "it was not the heir when the holder was last heard"
         }
         Some(_) if !replicas.any(|(_, status)| status.can_take_over) => {
-            "too few of its machines are up and have rejoined"
+            "too few of its machines are up, have rejoined and reach each other"
         }
         Some(_) => return None,
     };
