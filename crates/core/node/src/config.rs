@@ -10,6 +10,8 @@ pub struct Config {
     pub me: NodeId,
     /// The ledger ID, which changes with each disaster recovery or restore.
     pub ledger_id: u128,
+    /// The ledger before this one, if members are told that this one has all its transfers.
+    pub continues: Option<u128>,
     /// Maps accounts and transfer IDs to partitions. The witness does not use its hash key.
     pub placement: Placement,
     /// Whether a new ledger has the two-person rule, if this node logs its first entry.

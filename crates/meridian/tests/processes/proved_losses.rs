@@ -100,6 +100,21 @@ fn a_followers_cursor_stops_a_ledger_whose_disks_have_gone_back_until_a_recovery
     assert!(!ask(&dir, "status").to_string().contains("LOST"));
 }
 
+#[test]
+fn a_followers_cursor_stops_a_ledger_whose_recovery_has_overlooked_a_loss() {
+    let dir = start_lab(2);
+    let cursor = lose_a_payment(&dir, || cursor_after_the_payment(&dir));
+    let recover = "recover --yes --accept-loss any --timeout 60 --cluster lab.json";
+    assert_eq!(dir.succeed(recover)["verdict"], "No acknowledged transfer can be lost.");
+    follow_until_the_ledger_stops(&dir, &cursor);
+    expect_a_stop(&dir, "a feed cursor of member 7");
+
+    let report = dir.succeed(recover);
+    assert!(report["verdict"].as_str().unwrap().contains("of any age may be LOST"), "{report}");
+    let answer = https(&dir.cluster(), member(7), "a1", &feed(&cursor), &Value::Null).unwrap().1;
+    assert_eq!(answer["reason"], "cursor_lost");
+}
+
 fn name_member_7(dir: &TestDir) {
     let mut cluster = dir.cluster();
     cluster.awaited_followers.insert(cluster.id, vec![7.try_into().unwrap()]);

@@ -119,6 +119,13 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// The ledger before this one, if this one is said to have all its transfers.
+    pub fn continues(&self) -> Option<Uuid> {
+        self.predecessor
+            .filter(|earlier| earlier.loss == Loss::Nothing)
+            .map(|earlier| earlier.ledger)
+    }
+
     /// The latest ledger whose answers this one may lack, however many changes ago that was.
     pub fn lost_ledger(&self) -> Option<Uuid> {
         // In earlier releases, a recovery without loss erased the record of a loss before it.

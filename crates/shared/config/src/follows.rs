@@ -43,10 +43,9 @@ impl FollowedLedger {
             let Node { name, site, since, api, peer, .. } = node.clone();
             FollowedNode { name, site, since, api, peer }
         };
-        let whole = ledger.predecessor.filter(|earlier| earlier.loss == Loss::Nothing);
         Self {
             id: ledger.id,
-            continues: whole.map(|earlier| earlier.ledger),
+            continues: ledger.continues(),
             topology_version: ledger.topology_version,
             nodes: ledger.nodes.iter().map(describe).collect(),
         }

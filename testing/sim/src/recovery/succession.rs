@@ -83,6 +83,10 @@ impl World<'_> {
                 None if is_rolled_back || self.has_unknown_twin(plan) => Time::ZERO,
                 None => Time::MAX,
             };
+            // If the verdict may be wrong, a reader's cursor could rightly stop the new ledger, which no run may do.
+            if void_from == Time::MAX {
+                self.setup.continued.insert(plan.ledger, plan.old_ledger);
+            }
             if !self.within(plan.old_ledger, |world| {
                 world.create_successor(plan, sealed, survivors, void_from)
             }) {

@@ -8,9 +8,10 @@ use service::{
     Call, Caller, Cursor, FeedQuery, PartitionPosition, Reply, StandbyPosition, StandbyReport,
     StandbyStop,
 };
+use uuid::Uuid;
 
 use super::helpers::P0;
-use super::recoveries::recover;
+use super::recoveries::{recover, recover_without_risk};
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::{check, fail};
@@ -22,6 +23,7 @@ scripts![
     follower_that_keeps_trying_stops_the_ledger_before_any_transfer_settles,
     follower_stops_a_ledger_whose_partitions_are_apart: SixMachines,
     follower_stops_a_lone_site_and_the_other_when_it_returns,
+    follower_stops_a_ledger_whose_recovery_has_claimed_to_lose_nothing,
     named_follower_stops_the_ledger_however_late_it_comes,
     ledger_resumes_only_once_every_named_member_has_sent_a_cursor_from_before_the_stop: SixMachines,
     second_follower_of_a_named_member_stops_the_ledger_after_the_first_has_found_no_loss,
@@ -53,9 +55,13 @@ fn is_stopped(world: &World) -> bool {
 }
 
 fn present_a_cursor(world: &mut World, gateway: Nodes) {
+    present_a_cursor_of(world, world.machine(gateway.id()).ledger, gateway);
+}
+
+fn present_a_cursor_of(world: &mut World, ledger: Uuid, gateway: Nodes) {
     world.has_made_up_a_loss = true;
     let member = world.openings()[0].member;
-    let config = world.setup.config(gateway.id(), world.machine(gateway.id()).ledger);
+    let config = world.setup.config(gateway.id(), ledger);
     let query =
         FeedQuery { member, after: node::cursor_of_a_lost_history(&config, member), limit: 9 };
     world.call(gateway.id(), Caller::Member(member), Call::LiveFeed(query));
@@ -123,6 +129,16 @@ fn follower_stops_a_lone_site_and_the_other_when_it_returns(world: &mut World) {
     present_a_cursor(world, A2);
     world.expect("the ledger has stopped", is_stopped);
     world.start(B);
+    expect_a_stop_until_a_recovery(world, "a feed cursor of member");
+}
+
+fn follower_stops_a_ledger_whose_recovery_has_claimed_to_lose_nothing(world: &mut World) {
+    let earlier = world.ledgers.current;
+    world.kill(ALL);
+    recover_without_risk(world, Nodes::default());
+    world.stop_load();
+    present_a_cursor_of(world, earlier, A2);
+    world.expect("the ledger has stopped", is_stopped);
     expect_a_stop_until_a_recovery(world, "a feed cursor of member");
 }
 

@@ -123,11 +123,17 @@ impl Task {
                 partition: placement.of_account(account),
             }),
             Call::Lookup(id) => Ok(Self::query(Lookup::new(id, caller, *placement))),
-            Call::Feed(query) => {
-                Ok(Self::query(Feed::new(query, caller, *placement, config.ledger_id)?))
-            }
+            Call::Feed(query) => Ok(Self::query(Feed::new(
+                query,
+                caller,
+                *placement,
+                config.ledger_id,
+                config.continues,
+            )?)),
             Call::LiveFeed(query) => {
-                let feed = Feed::new(query, caller, *placement, config.ledger_id)?.live();
+                let feed =
+                    Feed::new(query, caller, *placement, config.ledger_id, config.continues)?
+                        .live();
                 Ok(Self::LiveFeed(Box::new(feed.into())))
             }
             Call::Statement(query) => Ok(Self::query(Statement::new(*query, caller, config)?)),

@@ -51,6 +51,7 @@ impl Fixture {
                 me,
                 ledger_id: 0,
                 placement,
+                continues: None,
                 begins_with_two_person: false,
                 awaited_followers: Vec::new(),
                 tuning,

@@ -94,6 +94,7 @@ impl Stage {
             me: ME,
             ledger_id: 1,
             placement: placement(),
+            continues: None,
             begins_with_two_person: false,
             awaited_followers: Vec::new(),
             tuning: tuning.clone(),

@@ -8,8 +8,9 @@
 //! have gone back, and it must stop before the money is spent again. Nothing else may stop it, so a refusal proves a
 //! loss only if all of this holds:
 //!
-//! - The cursor names the present ledger ID. Any other may rightly lie beyond this ledger. It is exchanged for one that
-//!   does only after every partition has checked its place.
+//! - The cursor names the present ledger ID, or that of a ledger of which this one claims to have lost nothing. A
+//!   recovery makes that claim of earlier disks too. Any other cursor may rightly lie beyond this ledger. It is
+//!   exchanged for one of the present ledger only after every partition has checked its place.
 //! - The member itself sends it. The key that signs cursors is in every backup, so an operator could make one up.
 //! - Two replicas refuse it, since one may be damaged. One that is merely behind refuses nothing until it has passed
 //!   a barrier.
@@ -44,7 +45,7 @@ pub(in crate::gateway) struct Feed {
     codec: CursorCodec,
     /// The random half of the ledger ID, which the next cursor names.
     ledger: u64,
-    /// Whether this ledger gave out the cursor, and whether the member itself has sent it.
+    /// Whether this ledger, or the one that it continues, gave out the cursor, and whether the member itself has sent it.
     is_of_this_ledger: bool,
     is_from_its_member: bool,
     /// For each partition, the first replica that has refused the cursor.
@@ -79,6 +80,7 @@ impl Feed {
         caller: Caller,
         placement: Placement,
         ledger_id: u128,
+        continues: Option<u128>,
     ) -> Result<Self, Reply> {
         let FeedQuery { member, after, limit } = query;
         if !caller.acts_for(member) {
@@ -100,7 +102,8 @@ impl Feed {
             member,
             codec: codec("feed 3"),
             ledger,
-            is_of_this_ledger: issuer == Some(ledger),
+            is_of_this_ledger: issuer
+                .is_some_and(|it| it == ledger || Some(it) == continues.map(|id| id as u64)),
             is_from_its_member: caller == Caller::Member(member),
             refused_by: vec![None; partitions],
             first_places: places.clone(),
@@ -306,7 +309,7 @@ mod tests {
         let mut reply_after = |starts| {
             let query =
                 FeedQuery { member: 7.try_into().unwrap(), after: Cursor::default(), limit: 9 };
-            let mut feed = Feed::new(query, Caller::Operator, placement, 0).unwrap();
+            let mut feed = Feed::new(query, Caller::Operator, placement, 0, None).unwrap();
             (0..starts).for_each(|_| feed.start(CallRef(0), &mut outbox));
             let movement = ledger::Movement {
                 transfer: ledger::TransferId(1),
@@ -337,7 +340,7 @@ mod tests {
         let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
         let query = FeedQuery { member: 7.try_into().unwrap(), after: Cursor::default(), limit: 9 };
         let mut feed =
-            crate::Sealed::from(Feed::new(query, Caller::Operator, placement, 0).unwrap());
+            crate::Sealed::from(Feed::new(query, Caller::Operator, placement, 0, None).unwrap());
         feed.corrupt().completed.0 ^= 4;
         let response = Response::CursorRefused(PartitionId(0), NodeId(1));
         feed.on_response(response, CallRef(0), &mut Outbox::for_tests(NodeId(1)));
@@ -350,7 +353,7 @@ mod tests {
         let (mut cursor, mut asked_with) = (Cursor::default(), Vec::new());
         for complete_through in [Some(3), None, Some(4), Some(4)] {
             let query = FeedQuery { member: 7.try_into().unwrap(), after: cursor, limit: 1 };
-            let mut feed = Feed::new(query, Caller::Operator, placement, 0).unwrap();
+            let mut feed = Feed::new(query, Caller::Operator, placement, 0, None).unwrap();
             feed.start(CallRef(0), &mut outbox);
             let Some(Errand::Ask(_, partition, Request { query: Query::Feed(request, _), .. }, _)) =
                 outbox.errands.pop()

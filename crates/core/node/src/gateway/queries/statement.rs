@@ -133,6 +133,7 @@ mod tests {
                 me: NodeId(1),
                 ledger_id,
                 placement,
+                continues: None,
                 begins_with_two_person: false,
                 awaited_followers: Vec::new(),
                 tuning: Default::default(),

@@ -8,6 +8,7 @@ use crate::{Effect, Time};
 
 const PLACEMENT: Placement = Placement { key: [1; 16], partitions: std::num::NonZeroU16::MIN };
 const LEDGER: u128 = 5;
+const CONTINUED: u128 = LEDGER - 2;
 const NEAREST: NodeId = NodeId(2);
 const FURTHER: NodeId = NodeId(3);
 const LOST: Reply = Reply::BadCursor(BadCursor::Lost);
@@ -25,7 +26,13 @@ fn cursor_of(ledger: u128) -> Cursor {
 }
 
 fn open(after: Cursor, caller: Caller) -> Result<Feed, Reply> {
-    Feed::new(FeedQuery { member: member(), after, limit: 9 }, caller, PLACEMENT, LEDGER)
+    Feed::new(
+        FeedQuery { member: member(), after, limit: 9 },
+        caller,
+        PLACEMENT,
+        LEDGER,
+        Some(CONTINUED),
+    )
 }
 
 fn refusal(replica: NodeId) -> Response {
@@ -72,11 +79,13 @@ fn run(
 
 #[test]
 fn a_members_cursor_of_this_ledger_proves_a_loss_once_two_replicas_have_refused_it() {
-    let (retry, proof) = (Reply::Retry(RetryReason::NoQuorum), Proof::Cursor { member: 7 });
-    assert_eq!(
-        run(cursor_of(LEDGER), Caller::Member(member()), &[NEAREST, FURTHER].map(refusal)),
-        (Some(retry), Some(proof), vec![NEAREST, FURTHER])
-    );
+    for ledger in [LEDGER, CONTINUED] {
+        let (retry, proof) = (Reply::Retry(RetryReason::NoQuorum), Proof::Cursor { member: 7 });
+        assert_eq!(
+            run(cursor_of(ledger), Caller::Member(member()), &[NEAREST, FURTHER].map(refusal)),
+            (Some(retry), Some(proof), vec![NEAREST, FURTHER])
+        );
+    }
 }
 
 #[test]
