@@ -42,6 +42,8 @@ pub struct Plant {
     #[serde(default)]
     pub bare: bool,
     #[serde(default)]
+    pub unwitnessed: bool,
+    #[serde(default)]
     pub caps: bool,
     pub script: Option<String>,
     pub test: Option<String>,

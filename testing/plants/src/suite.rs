@@ -201,6 +201,7 @@ fn plan(plant: &Plant, script: Option<&str>) -> anyhow::Result<Plan> {
     Ok(Plan {
         script: script.map(named).transpose()?,
         bare_majorities,
+        unwitnessed: plant.unwitnessed && script.is_some(),
         caps: plant.caps,
         ..Plan::default()
     })
