@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use raft::eraftpb::{Entry, EntryType};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::answer::Relayed;
 use crate::claim::Claims;
@@ -13,6 +13,7 @@ use crate::codec::decode_first;
 use crate::grant::Grant;
 use crate::log_id::LogId;
 use crate::loss::Loss;
+use crate::topology::former_machines::FormerMachines;
 use crate::topology::{GroupId, Topology};
 
 /// The [lost end](StoredLog::lost_ends) of a log that is known to have lost its last writes, but not
@@ -121,7 +122,14 @@ pub(crate) struct NodeState {
     pub topology: Option<Arc<Topology>>,
     /// What a data node knows of its peers' answers, which shows whether one has been reverted.
     pub answers: Arc<[Relayed]>,
-    /// Without one, the state has the bytes of data format 20.
+    /// It follows a tag, and is left out while it is empty.
+    #[serde(
+        skip_deserializing,
+        skip_serializing_if = "FormerMachines::is_empty",
+        serialize_with = "tag_former_machines"
+    )]
+    pub former_machines: Arc<FormerMachines>,
+    /// Without either, the state has the bytes of data format 20.
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
     pub loss: Option<Loss>,
 }
@@ -134,7 +142,16 @@ pub fn is_grant_held(node_state: &[u8]) -> bool {
 impl NodeState {
     pub fn decode(bytes: Option<&[u8]>) -> Self {
         let (state, rest): (Self, _) = bytes.map(decode_first).unwrap_or_default();
+        let (former_machines, rest) =
+            rest.strip_prefix(&[FORMER_MACHINES]).map_or((Arc::default(), rest), decode_first);
         // The first byte is the tag of the option.
-        Self { loss: rest.get(1..).map(Loss::decode), ..state }
+        Self { former_machines, loss: rest.get(1..).map(Loss::decode), ..state }
     }
+}
+
+/// It is not the tag of an option, so it cannot be the first byte of a loss.
+const FORMER_MACHINES: u8 = 2;
+
+fn tag_former_machines<S: Serializer>(machines: &FormerMachines, to: S) -> Result<S::Ok, S::Error> {
+    (FORMER_MACHINES, machines).serialize(to)
 }

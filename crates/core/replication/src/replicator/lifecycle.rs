@@ -122,7 +122,7 @@ impl Replicator {
             && earlier.log_cuts == present.log_cuts;
         if is_comparable
             && (present.rules_out_machines_of(earlier)
-                || self.former_machines.rule_out(earlier)
+                || self.cluster.former_machines().rule_out(earlier)
                 || self.replicas.iter().any(|it| it.rules_out_earlier(earlier)))
         {
             let loss = loss_of(earlier, present);
@@ -134,7 +134,6 @@ impl Replicator {
     fn adopt_topology(&mut self, next: Arc<Topology>) {
         let Some(before) = self.cluster.adopt_topology(next.clone()) else { return };
         log_changes(&before, &next);
-        self.former_machines.note(&next);
         (self.should_reconcile, self.should_heartbeat) = (true, true);
         if self.cluster.is_retired() {
             return self.cluster.peers.forget_heartbeats();

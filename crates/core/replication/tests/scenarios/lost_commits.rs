@@ -1289,6 +1289,15 @@ fn the_status_names_a_machine_without_replicas_although_the_ledger_could_have_re
     expect_a4_to_be_named_only_if_it_was_not_removed(|_| ());
 }
 
+#[test]
+fn the_status_names_a_machine_that_could_have_been_removed_although_every_node_has_restarted() {
+    expect_a4_to_be_named_only_if_it_was_not_removed(|world| {
+        world.kill(ALL);
+        world.start(&[1, 2, 3, 4, 5, 7]);
+        world.run(3 * SECOND);
+    });
+}
+
 /// a4's topology names no commit of the lost history. But the ledger has had too few versions to have removed it.
 #[test]
 fn the_status_names_a_machine_of_a_lost_history_that_never_had_a_replica() {
@@ -1366,17 +1375,6 @@ fn one_source_whose_archive_differs_shows_no_loss() {
 
 mod known_issues {
     use super::*;
-
-    /// No node stores the machines of earlier versions.
-    #[test]
-    #[should_panic(expected = "a4 is not named")]
-    fn the_status_names_a_machine_that_could_have_been_removed_although_every_node_has_restarted() {
-        expect_a4_to_be_named_only_if_it_was_not_removed(|world| {
-            world.kill(ALL);
-            world.start(&[1, 2, 3, 4, 5, 7]);
-            world.run(3 * SECOND);
-        });
-    }
 
     /// No leader can say that it lacks a3's topology, because they all start together.
     #[test]
