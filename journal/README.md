@@ -246,6 +246,7 @@ These ten decisions explain the system, and are best read in this order.
 - [700 The witness's monotonic clock shows who has moved](decisions/700-the-witnesss-monotonic-clock.md)
 - [790 A leader probes a peer's clock before it logs a call](decisions/790-a-leader-probes-a-peers-clock.md) (undone)
 - [1080 A feed cursor or a standby proves a loss, and stops the ledger](decisions/1080-a-feed-cursor-proves-a-loss.md)
+- [1760 After a full stop, the ledger can wait for the followers of named members](decisions/1760-wait-for-named-followers.md)
 - [1081 An unsynchronized clock confirms no time](decisions/1081-unsynchronized-clocks-confirm-no-time.md)
 - [1082 A leader probes the other site only for a step that is nearly due](decisions/1082-probe-only-for-a-step-that-is-nearly-due.md)
 - [720 One operator revokes only a node that the ledger can spare](decisions/720-one-operator-revokes-only-a-spare-node.md)
@@ -434,6 +435,7 @@ These ten decisions explain the system, and are best read in this order.
 - [333 A review of faster payments, live feeds and the API](reports/333-a-review-of-payments-and-the-api.md)
 - [334 A second reading of the changed tests, and of the core's tuning](reports/334-a-second-reading-of-changed-tests-and-the-core.md)
 - [1180 A second reading of the changed tests, the promises and the limits](reports/1180-a-second-reading-of-tests-promises-and-limits.md)
+- [1761 A verdict on each known loss and wrong answer](reports/1761-a-verdict-on-each-loss-and-wrong-answer.md)
 - [1380 Trying to break the packed archive, the new index and catching up by copying](reports/1380-breaking-the-packed-archive-and-copying.md)
 - [1390 Trying to break the gateway's stage, pushed feeds and ordered holds](reports/1390-breaking-the-third-stage-and-pushed-feeds.md)
 - [1400 A second reading of the tests and the manual, after the third stage and the packed archive](reports/1400-a-second-reading-after-the-third-stage-and-packing.md)
@@ -992,7 +994,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-1025](bugs/replication-1025-a-stored-loss-was-read-one-byte-early.md) | A stored finding of a loss was read one byte early | Fixed |
 | [replication-1161](bugs/replication-1161-a-standby-machine-that-is-behind-ends-the-wait.md) | A standby's machine that is empty or behind ends the wait after a full stop | Fixed |
 | [replication-1172](bugs/replication-1172-a-restart-of-the-witness-stranded-a-handover.md) | A restart of the witness stranded a handover | Fixed |
-| [replication-1173](bugs/replication-1173-the-status-promises-a-handover-to-a-split-site.md) | The status promises a handover to a site whose machines are cut from each other | Open |
+| [replication-1173](bugs/replication-1173-the-status-promises-a-handover-to-a-split-site.md) | The status promises a handover to a site whose machines are cut from each other | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |

@@ -21,6 +21,7 @@ only witness had been frozen while site A died. Site B must serve then. A new cl
 A witness that waited after any pause would break that promise, and a pause has no least length. Only the hypervisor knows.
 
 Since [a grant can be handed over](../decisions/1020-a-handover-is-an-election.md), a copy from any moment of the grant may do the same, and a reverted witness may hand over without a destroyed holder's last entries. That was only read, and has no test.
+Nor has it a fix. Let the heir have every entry at the snapshot, and hear nothing more from the witness until the revert. Both then see what they would if the holder had been destroyed at the snapshot, and the witness had paused. They must hand over then.
 
 ## Tests
 `copy_of_the_witness_meets_a_site_that_has_heard_of_the_originals_answers` failed in 3 of 3 seeds without `Rule::PassOnAnswers`, with two different commits.

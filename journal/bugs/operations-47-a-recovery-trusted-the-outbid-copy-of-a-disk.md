@@ -32,3 +32,14 @@ The review found [operations-48](operations-48-a-recovery-misread-the-claims.md)
 
 ## Evidence from outside
 A follower of a feed or a standby now stops the ledger as soon as its disks have gone back ([decision 1080](../decisions/1080-a-feed-cursor-proves-a-loss.md)). `recover` then reports a loss of any age, as `a_followers_cursor_stops_a_ledger_whose_disks_have_gone_back_until_a_recovery` shows.
+
+## A cursor contradicts the recovery
+That held only if the ledger ran before the recovery. Afterwards the member's cursor named another ledger, so it got `cursor_lost`, and the ledger served on with a clean status.
+But a ledger that claims to have lost nothing has vouched for its predecessor's cursors. They now count as its own, so one that is refused stops it, and the next recovery announces a loss of any age.
+
+- It cannot come before the first transfer for certain, because a client stops at a change of ledger until its bank goes on.
+- Only the last predecessor counts. A follower that sleeps through two recoveries gets `cursor_lost`, as before.
+- A member that has read from a site which was given up and revived (fault B) now stops the new ledger. It has indeed booked what that ledger lacks.
+
+The simulator already demanded that no cursor is refused after a recovery without a risk, and now fails if one stops the ledger.
+The tests are `a_followers_cursor_stops_a_ledger_whose_recovery_has_overlooked_a_loss`, on real processes, and the script that catches the plant `cursor_cannot_contradict_a_recovery`.

@@ -45,3 +45,4 @@ Any further record that a node kept would be one more disk that can go back. `a_
 ## Evidence from outside
 That argument holds only while no client says what it has seen. A member's feed cursor or a standby now proves the loss, and the ledger stops: see [decision 1080](../decisions/1080-a-feed-cursor-proves-a-loss.md).
 `a_followers_cursor_stops_a_ledger_whose_disks_have_gone_back_until_a_recovery` failed without that. What neither has seen is still lost without a trace, and the test above has neither.
+A house can also [name members](../decisions/1760-wait-for-named-followers.md) for whose followers the ledger waits, however late they come.

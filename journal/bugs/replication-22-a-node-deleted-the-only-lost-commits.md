@@ -1,6 +1,6 @@
 # replication-22: A node that had got all its replicas in a lost history deleted the only copy of that history
 
-**Status:** Partly fixed. The node keeps its disk and is named. So is a machine that was added only in the lost history, with [one narrow exception](#the-machines-are-compared-too).
+**Status:** Partly fixed. The node keeps its disk and is named. So is a machine that was added only in the lost history, unless [no node remembers its version](#the-list-is-stored).
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -95,6 +95,13 @@ Only a list of former machines differs. Each process now keeps one, of the versi
 The list is not stored, so the case stays open once every data node has restarted: `the_status_names_a_machine_that_could_have_been_removed_although_every_node_has_restarted` is expected to fail.
 A log entry would not do, because logs are compacted. The node's state, the topology and a checkpoint's header would each need a new format, which we did not build.
 The machine keeps its disk. It holds transfers only if, besides, both histories have the same term at each of its moves, and the ledger has made a later move in each of those groups.
+
+## The list is stored
+Each data node now keeps that list in its stored state, behind a tag that earlier states cannot have. That test has left the known issues with the same steps, and still checks the honest history for a false alarm. It was not run on real processes.
+A recovery clears the list. It takes about 40 bytes for each change of seven machines, by calculation, and keeps the last 64.
+
+What is left needs every data node to have missed that version or forgotten it: by an empty disk, by 64 later changes, or because an earlier release adopted it. The two histories above then again leave the same disks.
+No bounded list can do better, since the returning machine may be of any version.
 
 ## Evidence from outside
 A follower of a feed or a standby now stops the ledger as soon as its disks have gone back ([decision 1080](../decisions/1080-a-feed-cursor-proves-a-loss.md)). The cases above then need a loss that neither has seen.
