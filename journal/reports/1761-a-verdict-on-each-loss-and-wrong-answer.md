@@ -1,7 +1,7 @@
 # 1761 A verdict on each known loss and wrong answer
 
 A model read the bug file of each line under *Lost transfers* and *Wrong answers* in the README, and asked whether it has an argument that no fix exists, or an attempt that failed.
-Three had a fix left to try, and all three were built. Two lacked the argument, and now have it. The arguments are that two histories give the nodes the same inputs, and none is machine-checked.
+Three had a small fix left to try, and all three were built. One large one was not. Two lacked the argument, and now have it. The arguments are that two histories give the nodes the same inputs, and none is machine-checked.
 
 | Line | Verdict | Where |
 |---|---|---|

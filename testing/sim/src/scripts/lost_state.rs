@@ -231,9 +231,11 @@ fn voter_restarts_on_a_bad_disk_before_the_third_has_heard_of_its_commit(world: 
     lose_site_b(world);
     world.wait(300..=320);
     world.back_up();
-    world.hold(|packet| {
+    // The witness's position would tell a2 to wait too. The transfer can settle without it only if that rule is off.
+    let unaware = if world.setup.tuning.replication.unwitnessed_commits { A3 | W } else { A3 };
+    world.hold(move |packet| {
         let is_heartbeat = packet.kind() == Some(PacketKind::Heartbeat);
-        append(packet, A1, A3) && packet.partition() == Some(P0)
+        append(packet, A1, unaware) && packet.partition() == Some(P0)
             || is_heartbeat && packet.goes(A1 | A2, A3)
     });
     world.pay_until_settled(A1);
