@@ -41,6 +41,9 @@ pub enum AdminError {
     NeedsApproval(Box<str>),
     #[error("this ID was already used for a different operation, so this one was not carried out")]
     Conflict,
+    /// A refusal for another reason, in the node's words. The call used nothing up.
+    #[error("{0}")]
+    Other(Box<str>),
     #[error(transparent)]
     NoAnswer(#[from] NoAnswer),
     #[error(transparent)]
@@ -146,6 +149,7 @@ impl Client {
             Reply::Forbidden => Some(Err(AdminError::Forbidden)),
             Reply::NeedsApproval(act) => Some(Err(AdminError::NeedsApproval(act))),
             Reply::Conflict => Some(Err(AdminError::Conflict)),
+            Reply::Other(why) => Some(Err(AdminError::Other(why))),
             other => accept(other).map(Ok),
         };
         self.retry_until_final(call, accept).await?

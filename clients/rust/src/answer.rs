@@ -7,6 +7,9 @@ use config::LedgerChanged;
 use model::{AccountReport, DeclineReason, Outcome, Timestamp};
 use service::{Reply, RetryReason};
 
+pub(crate) const NEWER_REASON: &str =
+    "the ledger refused it for a reason that is newer than this program";
+
 /// The final answer to a transfer.
 ///
 /// `replayed` is true if the ID had already been decided and this is the stored outcome. That can
@@ -34,6 +37,9 @@ pub enum TransferAnswer {
     BatchStopped,
     /// The caller is an operator, and a second one must approve the transfer. It used nothing up.
     NeedsApproval,
+    /// This call was refused for a reason that is newer than this client. It used nothing up, and the cause
+    /// may pass, so keep the ID.
+    Other,
 }
 
 /// The final answer to a balance read.
@@ -118,6 +124,7 @@ impl TransferAnswer {
             Reply::BatchStopped => Some(Self::BatchStopped),
             Reply::Forbidden => Some(Self::Forbidden),
             Reply::NeedsApproval(_) => Some(Self::NeedsApproval),
+            Reply::Other(_) => Some(Self::Other),
             _ => None,
         }
     }
@@ -137,6 +144,7 @@ impl From<TransferAnswer> for Reply {
             TransferAnswer::NeedsApproval => Self::NeedsApproval(Box::default()),
             TransferAnswer::DebitNotOpen => Self::DebitNotOpen,
             TransferAnswer::BatchStopped => Self::BatchStopped,
+            TransferAnswer::Other => Self::Other(NEWER_REASON.into()),
         }
     }
 }

@@ -28,6 +28,8 @@ pub enum PaymentAnswer {
     Invalid(BadStep),
     /// The caller is an operator, and a second one must approve the step. It used nothing up.
     NeedsApproval,
+    /// As [`TransferAnswer::Other`](crate::TransferAnswer::Other).
+    Other,
 }
 
 impl PaymentAnswer {
@@ -43,6 +45,7 @@ impl PaymentAnswer {
             Reply::DebitNotOpen => Self::DebitNotOpen,
             Reply::BatchStopped => Self::BatchStopped,
             Reply::NeedsApproval(_) => Self::NeedsApproval,
+            Reply::Other(_) => Self::Other,
             _ => return None,
         })
     }
@@ -68,6 +71,7 @@ impl From<PaymentAnswer> for Reply {
             PaymentAnswer::BatchStopped => Self::BatchStopped,
             PaymentAnswer::Invalid(why) => PaymentReply::Invalid(why).into(),
             PaymentAnswer::NeedsApproval => Self::NeedsApproval(Box::default()),
+            PaymentAnswer::Other => Self::Other(crate::answer::NEWER_REASON.into()),
         }
     }
 }

@@ -337,6 +337,7 @@ impl From<&Notice> for NoticeLine {
                 HoldEvent::Held { expires } => EventLine::Held { expires_unix_ms: expires },
                 HoldEvent::Voided(code) => EventLine::Voided { code: code.get().map(Into::into) },
                 HoldEvent::Expired => EventLine::Expired,
+                HoldEvent::Other => unreachable!("the checker is of the ledger's own release"),
                 HoldEvent::PostDeclined(reason) => EventLine::Declined { reason },
             },
             cutoff: Decimal(cutoff.0),

@@ -397,7 +397,9 @@ fn seen(reply: &Reply) -> impl Iterator<Item = Seen> {
             DeclineReason::Overflow => Some(Seen::DeclinedForOverflow),
             DeclineReason::AccountBlocked => Some(Seen::DeclinedForBlock),
             DeclineReason::AccountClosed => Some(Seen::DeclinedForClosure),
-            DeclineReason::DeadlinePassed | DeclineReason::TooManyHolds => None,
+            DeclineReason::DeadlinePassed | DeclineReason::TooManyHolds | DeclineReason::Other => {
+                None
+            }
             DeclineReason::DebitsStopped => Some(Seen::DeclinedForStop),
             DeclineReason::CapExceeded => Some(Seen::DeclinedForCap),
         },

@@ -18,7 +18,7 @@ pub async fn marks(client: &Client, last: u64) -> Result<BTreeMap<u64, AuditMark
     while let Some(page) = pages.try_next().await? {
         for entry in page {
             mark.through = entry.number;
-            mark.hash.add_audit_entry(&entry);
+            mark.hash.add_audit_entry(&entry)?;
             let AuditAction::CutOff { cutoff, .. } = entry.action else { continue };
             if reports.is_empty() {
                 reports = client.cutoffs(CutoffNumber(cutoff.0.saturating_sub(1))).await?.into();

@@ -110,7 +110,7 @@ async fn read_one<T: Tally>(
     spans: Spans,
     tally: T,
     count: Arc<AtomicU64>,
-) -> Result<Reading<T>, ReadError> {
+) -> Result<Reading<T>> {
     let mut page = match client.feed(query.clone()).await {
         Err(ReadError::Refused(_)) if !query.after.0.is_empty() => {
             query.after = Cursor::default();
@@ -119,7 +119,7 @@ async fn read_one<T: Tally>(
         page => page?,
     };
     let mut reader = Reader::new(spans, query.after.clone(), tally);
-    while reader.take(&page) {
+    while reader.take(&page)? {
         count.fetch_add(page.postings.len() as u64, Relaxed);
         if !page.more {
             sleep(PAUSE).await;
@@ -146,11 +146,11 @@ impl<T: Tally> Reader<T> {
     }
 
     /// Returns whether more pages are needed.
-    pub fn take(&mut self, page: &FeedPage) -> bool {
+    pub fn take(&mut self, page: &FeedPage) -> Result<bool> {
         let last = self.spans.last();
         for posting in &page.postings {
             if let Some(place) = self.spans.place_of(posting.cutoff) {
-                self.chains[place].entry(posting.account).or_default().add_posting(posting);
+                self.chains[place].entry(posting.account).or_default().add_posting(posting)?;
             }
             if posting.cutoff == last {
                 self.tally.add(posting);
@@ -160,7 +160,7 @@ impl<T: Tally> Reader<T> {
         if !self.has_seen_later {
             self.cursor = page.next.clone();
         }
-        page.complete_through < last
+        Ok(page.complete_through < last)
     }
 
     pub fn finish(self) -> Reading<T> {

@@ -4,10 +4,17 @@
 
 use std::fmt;
 
-use model::{AccountId, AuditAction, AuditEntry, CutoffReport, Line, MemberTotals, PostingCause};
+use anyhow::{Result, ensure};
+use model::{
+    AccountId, AuditAction, AuditEntry, CutoffReport, DeclineReason, Line, MemberTotals,
+    PostingCause, Refusal, StepOutcome,
+};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use wire::text;
+
+/// What this release cannot read whole would get another hash than the ledger's release gives it.
+const TOO_OLD: &str = "is newer than this program; install the ledger's release";
 
 /// The end of a chain. An empty chain is all zeros.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -31,9 +38,14 @@ impl Hash {
     }
 
     /// Extends the chain of the posting's account.
-    pub(crate) fn add_posting(&mut self, line: &Line) {
+    pub(crate) fn add_posting(&mut self, line: &Line) -> Result<()> {
         let detail = line.detail.as_deref();
         let cause = detail.map_or(PostingCause::Pay { leg: 0 }, |it| it.cause);
+        ensure!(
+            !matches!(cause, PostingCause::Other { .. }),
+            "a posting of {} {TOO_OLD}",
+            text::of_id(line.transfer)
+        );
         let label = if let PostingCause::Return(label) = &cause { Some(label) } else { None };
         self.add(&(
             text::of_id(line.transfer),
@@ -47,6 +59,7 @@ impl Hash {
             label.map(|it| text::of_return_id(it.return_id)),
             label.and_then(|it| it.code.get()),
         ));
+        Ok(())
     }
 
     /// A member's hash, from its accounts' chains in any order.
@@ -59,7 +72,14 @@ impl Hash {
 
     /// An entry is hashed as the API gives it, but for the words that a later release may change. An act
     /// outside the ledger has only words, and those are stored.
-    pub(crate) fn add_audit_entry(&mut self, entry: &AuditEntry) {
+    pub(crate) fn add_audit_entry(&mut self, entry: &AuditEntry) -> Result<()> {
+        let is_newer = matches!(
+            entry.action,
+            AuditAction::Other
+                | AuditAction::Changed { refusal: Some(Refusal::Other), .. }
+                | AuditAction::Paid(.., StepOutcome::Declined(DeclineReason::Other))
+        );
+        ensure!(!is_newer, "entry {} of the audit log {TOO_OLD}", entry.number);
         let mut json = api::audit_json::page(std::slice::from_ref(entry), 0)["entries"][0].take();
         let fields = json.as_object_mut().expect("an entry is an object");
         fields.remove("message");
@@ -68,6 +88,7 @@ impl Hash {
         }
         json.sort_all_objects();
         self.add(&json);
+        Ok(())
     }
 
     pub(crate) fn add_cutoff(&mut self, report: &CutoffReport) {

@@ -55,7 +55,7 @@ fn reader() -> Reader<()> {
 
 fn hash_of(postings: &[&Line]) -> String {
     let mut reader = reader();
-    assert!(!reader.take(&page(postings, "", 1)));
+    assert!(!reader.take(&page(postings, "", 1)).unwrap());
     reader.finish().hashes[0].to_string()
 }
 
@@ -76,7 +76,7 @@ fn a_later_periods_posting_is_neither_sealed_nor_passed_by_the_cursor_that_is_ke
     let later = Line::from(Movement { cutoff: CutoffNumber(2), ..a.movement });
     let pages =
         [page(&[a], "first", 0), page(&[c, &later], "second", 0), page(&[b, d], "third", 1)];
-    assert_eq!(pages.map(|it| reader.take(&it)), [true, true, false]);
+    assert_eq!(pages.map(|it| reader.take(&it).unwrap()), [true, true, false]);
     let reading = reader.finish();
     assert_eq!((&*reading.hashes[0].to_string(), &*reading.cursor), (MEMBER_HASH, "first"));
 }
@@ -155,7 +155,8 @@ fn the_hash_of_each_kind_of_audit_entry_never_changes() {
     for (number, action) in (1..).zip(actions.into_iter().chain(others)) {
         let (recorded, approval) =
             ((number > 1).then_some(NEW_YEAR), (number == 5).then_some(approval));
-        hash.add_audit_entry(&AuditEntry { number, attribution, action, recorded, approval });
+        hash.add_audit_entry(&AuditEntry { number, attribution, action, recorded, approval })
+            .unwrap();
     }
     assert_eq!(hash.to_string(), AUDIT_HASH);
 }
@@ -199,4 +200,19 @@ fn sums_by_counterparty_that_do_not_add_up_to_the_cutoff_name_the_member() {
         counterparties::csv([(of(7), &payees)].into_iter(), &report).map_err(|it| it.members)
     };
     assert_eq!([csv(6), csv(5)], [Ok("payer,payee,count,sum\n7,7,2,6\n".into()), Err(vec![of(7)])]);
+}
+
+#[test]
+fn nothing_is_sealed_that_this_release_cannot_read_whole() {
+    let [.., mut posting] = postings();
+    posting.detail.as_mut().unwrap().cause = PostingCause::Other { step: 99, leg: 0 };
+    assert!(reader().take(&page(&[&posting], "", 1)).is_err());
+    let (id, change) = (TransferId(1), Change::Block(of(1)));
+    let attribution = Attribution { operator: Default::default(), at_unix_ms: 1 };
+    for action in
+        [AuditAction::Other, AuditAction::Changed { id, change, refusal: Some(Refusal::Other) }]
+    {
+        let entry = AuditEntry { number: 1, attribution, action, recorded: None, approval: None };
+        assert!(Hash::default().add_audit_entry(&entry).is_err());
+    }
 }

@@ -118,6 +118,10 @@ pub enum AccountStatus {
     Closed,
     /// The account is open, but its member is suspended.
     Suspended,
+    /// A status of a later release.
+    #[serde(skip_deserializing)]
+    #[schemars(skip)]
+    Other,
 }
 
 impl AccountStatus {
@@ -127,6 +131,7 @@ impl AccountStatus {
             Self::Open => None,
             Self::Blocked | Self::Suspended => Some(DeclineReason::AccountBlocked),
             Self::Closed => Some(DeclineReason::AccountClosed),
+            Self::Other => Some(DeclineReason::Other),
         }
     }
 }
@@ -173,4 +178,7 @@ pub enum OpeningResult {
     /// It was not opened, because its partition already has accounts of as many members as a cut-off
     /// can report.
     TooManyMembers,
+    /// It was not opened, for a reason of a later release.
+    #[serde(skip_deserializing)]
+    Other,
 }

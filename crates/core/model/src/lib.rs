@@ -2,6 +2,9 @@
 //!
 //! Clients and the server share these types, and most are stored for ever: see [`encoding`] before you change
 //! one. Nothing here keeps a state or decides a transfer. That is the `ledger` crate's job.
+//!
+//! A variant named `Other` exists only in a client, which has been sent something by a later release. No node
+//! makes one, and no stored bytes decode to one. It stays last, so a new variant goes before it.
 
 mod account;
 mod admin;

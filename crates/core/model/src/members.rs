@@ -52,6 +52,9 @@ pub enum MemberStatus {
     DebitsStopped,
     /// Its debits may be stopped too. That shows once it is reinstated.
     Suspended,
+    /// A status of a later release.
+    #[serde(skip_deserializing)]
+    Other,
 }
 
 impl MemberStatus {
@@ -60,6 +63,7 @@ impl MemberStatus {
             Self::Active => "active",
             Self::DebitsStopped => "debits_stopped",
             Self::Suspended => "suspended",
+            Self::Other => "other",
         }
     }
 }

@@ -88,6 +88,9 @@ pub enum DeclineReason {
     DebitsStopped,
     /// It would leave the payer's member past its net debit cap.
     CapExceeded,
+    /// A reason of a later release. The decline is as final as any other.
+    #[serde(skip_deserializing)]
+    Other,
 }
 
 /// What an ID was used for and how that ended. It never changes, so any replica may repeat it.

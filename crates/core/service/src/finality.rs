@@ -29,7 +29,10 @@ impl Reply {
     /// A batch is as final as its least final reply.
     pub fn finality(&self) -> Finality {
         match self {
-            Self::Opened(results) if results.contains(&OpeningResult::MemberSuspended) => {
+            Self::Opened(results)
+                if results.contains(&OpeningResult::MemberSuspended)
+                    || results.contains(&OpeningResult::Other) =>
+            {
                 Finality::MayChange
             }
             Self::Proposal(answer) if matches!(**answer, ProposalAnswer::Refused(_)) => {
@@ -61,7 +64,8 @@ impl Reply {
             | Self::UnknownAccount
             | Self::UnknownTransfer
             | Self::UnknownCutoff
-            | Self::MachinesRefused(_) => Finality::MayChange,
+            | Self::MachinesRefused(_)
+            | Self::Other(_) => Finality::MayChange,
             Self::Batch(replies) => {
                 replies.iter().map(Self::finality).max().unwrap_or(Finality::Stored)
             }

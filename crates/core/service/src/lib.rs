@@ -320,6 +320,9 @@ pub enum Reply {
     /// the same call again, to either site.
     Retry(RetryReason),
     Members(Box<MemberList>),
+    /// A refusal whose reason has no variant here, such as a later release's, in the node's words. The call
+    /// used nothing up, and the cause may pass. Only a client makes this.
+    Other(Box<str>),
 }
 
 impl Reply {

@@ -81,6 +81,8 @@ pub enum StepKind {
     Void(ReasonCode),
     Expire,
     Return(ReturnId, ReasonCode),
+    /// A step of a later release.
+    Other,
 }
 
 impl From<StepAction> for StepKind {

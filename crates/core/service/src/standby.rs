@@ -72,6 +72,10 @@ pub enum StandbyStop {
     OtherHistory,
     /// The later records are the ledger's own, and do not add up.
     Unsound,
+    /// A cause of a later release.
+    #[serde(other)]
+    #[schemars(skip)]
+    Other,
 }
 
 impl fmt::Display for StandbyStop {
@@ -79,6 +83,7 @@ impl fmt::Display for StandbyStop {
         formatter.write_str(match self {
             Self::OtherHistory => "the ledger's history does not continue its own",
             Self::Unsound => "the ledger's later records do not add up",
+            Self::Other => "the cause is newer than this program",
         })
     }
 }

@@ -204,6 +204,10 @@ pub enum Mode {
     /// Some partition has no leader that the reporting node can use, or its leader has no time to
     /// give to a transfer.
     Unavailable,
+    /// A mode of a later release.
+    #[serde(other)]
+    #[schemars(skip)]
+    Other,
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
@@ -326,6 +330,10 @@ pub enum DrainState {
     Stopping,
     /// The node announced its shutdown, and is down.
     Stopped,
+    /// A state of a later release.
+    #[serde(other)]
+    #[schemars(skip)]
+    Other,
 }
 
 /// Identifies the machine that has a node's name at present. A replacement keeps the name.

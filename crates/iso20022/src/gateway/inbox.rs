@@ -139,13 +139,15 @@ impl Gateway {
     async fn of_notice(self: &Arc<Self>, &Notice { account, hold, .. }: &Notice) -> Option<Item> {
         let HoldNews { transfer: id, debit, first, reference, event, time, .. } = hold;
         let HoldEvent::Held { expires } = event else {
-            let report = Report {
-                id,
-                step: StepKey::ENDING,
-                status: event.into(),
-                amount: first.amount,
-                time,
+            let Some(status) = Status::of_event(event) else {
+                let payment = text::of_id(id);
+                tracing::warn!(
+                    payment,
+                    "the inbox leaves out a notice that is newer than this gateway"
+                );
+                return None;
             };
+            let report = Report { id, step: StepKey::ENDING, status, amount: first.amount, time };
             let labels = self.labels(id, debit, reference).await;
             let written = report.write(&labels, &self.currency);
             return Some(Item::written(key_of_notice(id, StepKey::ENDING, account), id, written));

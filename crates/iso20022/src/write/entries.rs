@@ -38,7 +38,9 @@ impl Entry {
         let Self { posting, labels } = self;
         let returned = posting.detail.as_ref().and_then(|detail| match detail.cause {
             PostingCause::Return(label) => Some(label),
-            PostingCause::Pay { .. } | PostingCause::Post { .. } => None,
+            PostingCause::Pay { .. } | PostingCause::Post { .. } | PostingCause::Other { .. } => {
+                None
+            }
         });
         let is_credit = posting.change > 0;
         let kind = match (posting.counterparty, returned) {

@@ -51,20 +51,22 @@ impl Status {
                 DeclineReason::AccountClosed => "AC04",
                 DeclineReason::AccountBlocked | DeclineReason::DebitsStopped => "AC06",
                 DeclineReason::DeadlinePassed => "AB01",
-                DeclineReason::Overflow | DeclineReason::TooManyHolds => UNSPECIFIED,
+                DeclineReason::Overflow | DeclineReason::TooManyHolds | DeclineReason::Other => {
+                    UNSPECIFIED
+                }
             },
         })
     }
-}
 
-impl From<HoldEvent> for Status {
-    fn from(event: HoldEvent) -> Self {
-        match event {
+    /// An event of a later release has no status.
+    pub fn of_event(event: HoldEvent) -> Option<Self> {
+        Some(match event {
             HoldEvent::Held { .. } => Self::Pending,
             HoldEvent::Voided(code) => Self::Voided(code),
             HoldEvent::Expired => Self::Expired,
             HoldEvent::PostDeclined(reason) => Self::Declined(reason),
-        }
+            HoldEvent::Other => return None,
+        })
     }
 }
 

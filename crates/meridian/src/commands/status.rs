@@ -82,6 +82,7 @@ pub(super) fn headline(status: &Status) -> String {
         Mode::Degraded => format!("degraded: {site} serves alone, under the witness's grant"),
         Mode::Recovering => format!("recovering: {site} serves, and the other is catching up"),
         Mode::Unavailable => "unavailable: some or all accounts cannot be served".into(),
+        Mode::Other => "other: the mode is newer than this program".into(),
     }
 }
 
@@ -155,7 +156,7 @@ pub(super) fn led_by(status: &Status, node: &NodeStatus) -> String {
 pub(super) fn state(node: &NodeStatus) -> String {
     match node.drain_state {
         DrainState::Serving if node.sidelined => health(node) + ", sidelined",
-        DrainState::Serving => health(node),
+        DrainState::Serving | DrainState::Other => health(node),
         DrainState::Drained => health(node) + ", drained",
         DrainState::Stopping if node.up => "stopping".into(),
         DrainState::Stopping | DrainState::Stopped => "stopped".into(),

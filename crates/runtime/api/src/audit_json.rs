@@ -221,6 +221,7 @@ fn fields(action: &AuditAction) -> Entry {
         },
         AuditAction::Approved(it) => Entry { proposal: Some(Count::of(it)), ..done("approve") },
         AuditAction::Cancelled(it) => Entry { proposal: Some(Count::of(it)), ..done("cancel") },
+        AuditAction::Other => Entry { outcome: "other", ..done("other") },
     }
 }
 
@@ -315,5 +316,6 @@ pub fn describe(action: &AuditAction) -> String {
         },
         AuditAction::Approved(number) => format!("approve proposal {number}"),
         AuditAction::Cancelled(number) => format!("cancel proposal {number}"),
+        AuditAction::Other => "an act that is newer than this program".into(),
     }
 }

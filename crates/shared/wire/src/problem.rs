@@ -126,6 +126,11 @@ impl Problem {
         Self::new(Class::Conflict, "machines_refused", why)
     }
 
+    /// See [`Reply::Other`].
+    pub fn other(why: Box<str>) -> Self {
+        Self::new(Class::Forbidden, "other", why)
+    }
+
     /// Prefixes the message with the part of the request that it is about.
     pub fn within(self, part: impl std::fmt::Display) -> Self {
         Self { message: format!("{part}: {}", self.message), ..self }
@@ -148,6 +153,7 @@ pub fn refusal(reply: Reply) -> Problem {
         Reply::BadCursor(why) => why.into(),
         Reply::UnknownCutoff => Problem::unknown_cutoff(),
         Reply::MachinesRefused(why) => Problem::machines_refused(why),
+        Reply::Other(why) => Problem::other(why),
         Reply::LedgerRequired => Problem::ledger_required(),
         Reply::Payment(reply) if let PaymentReply::Invalid(why) = *reply => why.into(),
         // A reply that belongs to another kind of call.

@@ -78,8 +78,11 @@ pub fn encode_call(call: &Call) -> call::Kind {
     }
 }
 
+const UNKNOWN_CALL: &str = "unknown_call";
+const UNKNOWN_ACTION: &str = "unknown_action";
+
 fn unknown_call() -> Problem {
-    Problem::invalid("unknown_call", "this node does not support that kind of call")
+    Problem::invalid(UNKNOWN_CALL, "this node does not support that kind of call")
 }
 
 pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
@@ -212,7 +215,7 @@ fn decode_account(it: proto::Account) -> Option<AccountReport> {
         member: u64::from(it.member).try_into().ok()?,
         balance: Balance(it.balance),
         limit: it.overdraft_limit.try_into().ok()?,
-        status: Numbered::of(it.status)?,
+        status: AccountStatus::of(it.status),
     };
     Some(AccountReport { account, held: it.held, block_revision: it.block_revision })
 }
@@ -286,6 +289,7 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
             reply::Kind::Forbidden(Problem::approval_required(&act).into())
         }
         Reply::Proposal(_) | Reply::Noted => reply::Kind::Invalid(unknown_call().into()),
+        Reply::Other(why) => reply::Kind::Forbidden(Problem::other(why).into()),
         Reply::BatchStopped => reply::Kind::Forbidden(Problem::batch_stopped().into()),
         Reply::Retry(reason) => reply::Kind::Retry(proto::Retry {
             reason: reason.number(),
@@ -298,8 +302,8 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
     }
 }
 
-/// Decodes a reply. Returns `None` if this version cannot read it, or if no well-formed call can
-/// get it.
+/// Decodes a reply. A reason, a status or a kind from a later release becomes `Other`. Returns `None` if
+/// the reply is malformed or of an unknown kind, or if the node does not know the call.
 pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
     Some(match reply? {
         reply::Kind::Settled(proto::Settled { replayed, time_unix_ms, amount: 0, .. }) => {
@@ -312,7 +316,7 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
             amount: 0,
             ..
         }) => {
-            let outcome = Outcome::Declined(Numbered::of(reason)?);
+            let outcome = Outcome::Declined(DeclineReason::of(reason));
             Reply::Decided { outcome, time: Timestamp(time_unix_ms), replayed }
         }
         kind @ (reply::Kind::Settled(_)
@@ -330,7 +334,7 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         reply::Kind::Account(account) => Reply::Account(decode_account(account)?),
         reply::Kind::UnknownAccount(_) => Reply::UnknownAccount,
         reply::Kind::Opened(opened) => {
-            Reply::Opened(opened.effects.into_iter().map(Numbered::of).collect::<Option<_>>()?)
+            Reply::Opened(opened.effects.into_iter().map(OpeningResult::of).collect())
         }
         reply::Kind::StatusJson(json) => Reply::Status(serde_json::from_str(&json).ok()?),
         reply::Kind::MachinesChanged(json) => {
@@ -338,7 +342,7 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         }
         reply::Kind::MachinesRefused(why) => Reply::MachinesRefused(why.message.into()),
         reply::Kind::Changed(proto::Changed { replayed, refusal, saved_at_standby }) => {
-            Reply::Changed { refusal: admin::decode_refusal(refusal)?, replayed, saved_at_standby }
+            Reply::Changed { refusal: refusal.map(Refusal::of), replayed, saved_at_standby }
         }
         reply::Kind::Cutoff(cutoff) => Reply::Cutoff(admin::decode_cutoff(cutoff)?.into()),
         reply::Kind::UnknownCutoff(_) => Reply::UnknownCutoff,
@@ -354,11 +358,8 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         reply::Kind::Forbidden(it) if it.reason == Problem::debit_not_open().reason => {
             Reply::DebitNotOpen
         }
-        reply::Kind::Forbidden(_) => Reply::Forbidden,
-        // A reason from a newer version still means "send it again".
-        reply::Kind::Retry(retry) => {
-            Reply::Retry(Numbered::of(retry.reason).unwrap_or(RetryReason::OutcomeUnknown))
-        }
+        reply::Kind::Forbidden(it) if it.reason == Problem::forbidden().reason => Reply::Forbidden,
+        reply::Kind::Retry(retry) => Reply::Retry(RetryReason::of(retry.reason)),
         reply::Kind::Decision(it) | reply::Kind::OpenHold(it) => pages::decode_decision(it)?,
         reply::Kind::UnknownTransfer(it) if it.reason == Problem::funding_id().reason => {
             Reply::FundingId
@@ -380,8 +381,19 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
             block_revision,
             saved_at_standby,
         }) => MemberReply::Changed { replayed, block_revision, saved_at_standby }.into(),
-        reply::Kind::OwnRefused(it) => MemberReply::Refused(own_refusal(&it.reason)?).into(),
-        reply::Kind::Invalid(it) => PaymentReply::Invalid(bad_step(&it.reason)?).into(),
+        reply::Kind::OwnRefused(it) if let Some(why) = own_refusal(&it.reason) => {
+            MemberReply::Refused(why).into()
+        }
+        reply::Kind::Invalid(it) if let Some(why) = bad_step(&it.reason) => {
+            PaymentReply::Invalid(why).into()
+        }
+        // During an upgrade, another node may know the call.
+        reply::Kind::Invalid(it) if [UNKNOWN_CALL, UNKNOWN_ACTION].contains(&&*it.reason) => {
+            return None;
+        }
+        reply::Kind::Forbidden(it) | reply::Kind::OwnRefused(it) | reply::Kind::Invalid(it) => {
+            other(it)
+        }
     })
 }
 
@@ -391,31 +403,49 @@ impl From<Problem> for proto::Problem {
     }
 }
 
-/// Converts between one of our enums and the protocol's enum whose variants have the same names.
-trait Numbered: Sized {
-    fn number(self) -> i32;
-    fn of(number: i32) -> Option<Self>;
+/// A refusal that this version cannot tell from others.
+fn other(proto::Problem { reason, message }: proto::Problem) -> Reply {
+    Reply::Other(format!("{reason}: {message}").into())
 }
 
+/// Converts between one of our enums and the protocol's enum whose variants have the same names.
+trait Numbered: Sized {
+    /// What a number is read as. It has room for one from a later release.
+    type Read;
+    fn number(self) -> i32;
+    fn of(number: i32) -> Self::Read;
+}
+
+/// An unknown number is read as the variant after `else`, or without one as `None`.
 macro_rules! numbered {
-    ($ours:ty, $wire:ty: $($variant:ident),+) => {
+    ($ours:ty, $wire:ty: $($variant:ident),+ $(; else $other:ident)?) => {
         impl Numbered for $ours {
+            type Read = numbered!(@read $($other)?);
+
             fn number(self) -> i32 {
-                match self { $(Self::$variant => <$wire>::$variant.into(),)+ }
+                #[allow(unreachable_patterns, reason = "a variant may also stand for unknown numbers")]
+                match self {
+                    $(Self::$variant => <$wire>::$variant.into(),)+
+                    $(Self::$other => <$wire>::Unspecified.into(),)?
+                }
             }
 
-            fn of(number: i32) -> Option<Self> {
-                [$(Self::$variant),+].into_iter().find(|variant| variant.number() == number)
+            fn of(number: i32) -> Self::Read {
+                let known = [$(Self::$variant),+].into_iter().find(|it| it.number() == number);
+                known$(.unwrap_or(Self::$other))?
             }
         }
     };
+    (@read) => { Option<Self> };
+    (@read $other:ident) => { Self };
 }
 
-numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
-numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow, DeadlinePassed, TooManyHolds, DebitsStopped, CapExceeded);
-numbered!(model::MemberStatus, proto::live_position::Status: Active, DebitsStopped, Suspended);
-numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict, MemberSuspended, TooManyMembers);
+numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended; else Other);
+numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow, DeadlinePassed, TooManyHolds, DebitsStopped, CapExceeded; else Other);
+numbered!(model::MemberStatus, proto::live_position::Status: Active, DebitsStopped, Suspended; else Other);
+numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict, MemberSuspended, TooManyMembers; else Other);
 numbered!(OwnAct, audit_entry::changed_own::Act: Open, Block, Unblock);
 numbered!(PaymentKind, audit_entry::paid::Kind: Pay, Hold, Post, Void, Return);
-numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow, FundsHeld, InsufficientFunds, NotEnabled);
-numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted, DiskFull, ClocksInDoubt, DebitPaused, CreditPaused);
+numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow, FundsHeld, InsufficientFunds, NotEnabled; else Other);
+// A reason from a later release still means "send it again".
+numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted, DiskFull, ClocksInDoubt, DebitPaused, CreditPaused; else OutcomeUnknown);

@@ -77,6 +77,7 @@ impl AccountSettings {
             AccountStatus::Open => own(AccountStatus::Open) && suspended(false),
             AccountStatus::Suspended => own(AccountStatus::Open) && suspended(true),
             AccountStatus::Blocked | AccountStatus::Closed => own(status),
+            AccountStatus::Other => false,
         }
     }
 

@@ -193,7 +193,9 @@ impl Streams {
                     && let Some(message) = rest.split_off(..PREFIX_LEN + len)
                 {
                     for reply in proto::Replies::decode(&message[PREFIX_LEN..])?.replies {
-                        let decoded = wire::decode_reply(reply.kind).unwrap_or(json::MALFORMED);
+                        let decoded = wire::decode_reply(reply.kind)
+                            .filter(|it| !matches!(it, Reply::Other(_)))
+                            .unwrap_or(json::MALFORMED);
                         self.replies.push((reply.tag, decoded));
                     }
                     self.is_answered = true;

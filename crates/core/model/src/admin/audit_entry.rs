@@ -63,6 +63,9 @@ pub enum AuditAction {
     Cancelled(ProposalNumber),
     /// The one act that is recorded even if a member has made it.
     ConfirmedBlocks(Confirmation),
+    /// An act of a later release.
+    #[serde(skip_deserializing)]
+    Other,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -132,6 +135,7 @@ impl From<PostingCause> for PaymentKind {
             PostingCause::Pay { .. } => Self::Pay,
             PostingCause::Post { .. } => Self::Post,
             PostingCause::Return(_) => Self::Return,
+            PostingCause::Other { .. } => unreachable!("only a client has such a posting"),
         }
     }
 }

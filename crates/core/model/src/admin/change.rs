@@ -115,4 +115,8 @@ pub enum Refusal {
     InsufficientFunds,
     #[error("the ledger's rules do not have this change")]
     NotEnabled,
+    #[error("the ledger gave a reason that is newer than this program")]
+    #[serde(skip_deserializing)]
+    #[schemars(skip)]
+    Other,
 }

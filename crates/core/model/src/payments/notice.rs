@@ -20,9 +20,19 @@ pub struct PostingDetail {
 /// The step and the leg of a posting. With its ID and its account, this tells it from every other.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum PostingCause {
-    Pay { leg: u8 },
-    Post { leg: u8 },
+    Pay {
+        leg: u8,
+    },
+    Post {
+        leg: u8,
+    },
     Return(ReturnLabel),
+    /// A step of a later release.
+    #[serde(skip_deserializing)]
+    Other {
+        step: u8,
+        leg: u8,
+    },
 }
 
 impl PostingCause {
@@ -31,13 +41,14 @@ impl PostingCause {
             Self::Pay { .. } => 0,
             Self::Post { .. } => StepKey::ENDING,
             Self::Return(label) => label.number,
+            Self::Other { step, .. } => step,
         }
     }
 
     /// The payee's leg is 0.
     pub fn leg(self) -> u8 {
         match self {
-            Self::Pay { leg } | Self::Post { leg } => leg,
+            Self::Pay { leg } | Self::Post { leg } | Self::Other { leg, .. } => leg,
             Self::Return(_) => 0,
         }
     }
@@ -84,10 +95,15 @@ pub struct HoldNews {
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum HoldEvent {
-    Held { expires: Timestamp },
+    Held {
+        expires: Timestamp,
+    },
     Voided(ReasonCode),
     Expired,
     PostDeclined(DeclineReason),
+    /// An event of a later release.
+    #[serde(skip_deserializing)]
+    Other,
 }
 
 impl PaymentStep {

@@ -40,12 +40,13 @@ enum Fate {
     Conflict,
     Forbidden,
     Unapproved,
+    Refused,
     Unknown,
     NotStarted,
 }
 
 impl Fate {
-    const ALL: [(Self, &str, &str); 13] = [
+    const ALL: [(Self, &str, &str); 14] = [
         (Self::New, "new", "paid by this run"),
         (Self::Replayed, "replayed", "already paid before this run"),
         (Self::Resent, "resent", "paid once, by this run or an earlier one (an answer was lost)"),
@@ -65,6 +66,7 @@ impl Fate {
         (Self::Conflict, "conflict", "not paid: other transfers have these IDs"),
         (Self::Forbidden, "forbidden", "not paid: the debit account is not yours, or is not open"),
         (Self::Unapproved, "unapproved", "not paid: a second operator must approve; see --propose"),
+        (Self::Refused, "refused", "not paid, for a cause that may pass; keep these IDs"),
         (Self::Unknown, "unknown", "may have been paid"),
         (Self::NotStarted, "not_started", "not tried by this run, which stopped at an earlier row"),
     ];
@@ -87,6 +89,7 @@ impl Fate {
             }
             Reply::Conflict => Self::Conflict,
             Reply::NeedsApproval(_) => Self::Unapproved,
+            Reply::Other(_) => Self::Refused,
             Reply::Forbidden | Reply::DebitNotOpen => Self::Forbidden,
             Reply::BatchStopped | Reply::Retry(RetryReason::NotStarted) => Self::NotStarted,
             _ => Self::Unknown,

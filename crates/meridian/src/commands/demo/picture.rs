@@ -41,7 +41,7 @@ impl Picture<'_> {
     pub fn lines(&self, last_error: Option<&str>) -> Vec<String> {
         let colour = match self.status.as_ref().map(|status| status.mode) {
             Some(Mode::Normal) => Color::Green,
-            Some(Mode::Degraded | Mode::Recovering) => Color::Yellow,
+            Some(Mode::Degraded | Mode::Recovering | Mode::Other) => Color::Yellow,
             Some(Mode::Unavailable) | None => Color::Red,
         };
         let note = last_error

@@ -55,7 +55,7 @@ pub(super) async fn ready(session: Caller) -> Result<Json<Readiness>, ErrorRespo
     let state = match own.map(|node| node.drain_state) {
         Some(DrainState::Drained) => "is drained",
         Some(DrainState::Stopping | DrainState::Stopped) => "is stopping",
-        Some(DrainState::Serving) | None => "is not ready",
+        Some(DrainState::Serving | DrainState::Other) | None => "is not ready",
     };
     let why = [vec![format!("{} {state}", status.seen_by)], status.waiting_for].concat();
     Err(Problem::new(Class::Retry, "not_ready", why.join("; ")).into())

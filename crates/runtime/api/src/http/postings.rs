@@ -103,6 +103,7 @@ fn step((kind, result): &(StepKind, StepResult)) -> Step {
         StepKind::Post => ("post", None, None),
         StepKind::Void(code) => ("void", None, code.get()),
         StepKind::Expire => ("expire", None, None),
+        StepKind::Other => ("other", None, None),
         StepKind::Return(id, code) => ("return", Some(text::of_return_id(*id)), code.get()),
     };
     Step {
@@ -207,12 +208,13 @@ struct NoticeJson {
 
 fn notice(Notice { account, hold, cutoff, by_operator }: &Notice) -> NoticeJson {
     let (outcome, expires, code) = match &hold.event {
-        HoldEvent::Held { expires } => (StepOutcome::Held, Some((*expires).into()), None),
-        HoldEvent::Voided(code) => (StepOutcome::Voided, None, code.get()),
-        HoldEvent::Expired => (StepOutcome::Expired, None, None),
-        HoldEvent::PostDeclined(reason) => (StepOutcome::Declined(*reason), None, None),
+        HoldEvent::Held { expires } => (Some(StepOutcome::Held), Some((*expires).into()), None),
+        HoldEvent::Voided(code) => (Some(StepOutcome::Voided), None, code.get()),
+        HoldEvent::Expired => (Some(StepOutcome::Expired), None, None),
+        HoldEvent::PostDeclined(reason) => (Some(StepOutcome::Declined(*reason)), None, None),
+        HoldEvent::Other => (None, None, None),
     };
-    let (outcome, reason) = outcome_and_reason(outcome);
+    let (outcome, reason) = outcome.map_or(("other", None), outcome_and_reason);
     NoticeJson {
         transfer: hold.transfer.into(),
         account: (*account).into(),

@@ -160,6 +160,7 @@ pub(super) fn decline_reason(reason: DeclineReason) -> &'static str {
         DeclineReason::TooManyHolds => "too_many_holds",
         DeclineReason::DebitsStopped => "debits_stopped",
         DeclineReason::CapExceeded => "cap_exceeded",
+        DeclineReason::Other => "other",
     }
 }
 
@@ -227,6 +228,7 @@ impl OpeningResults {
             OpeningResult::Conflict => OpeningOutcome::Conflict,
             OpeningResult::MemberSuspended => OpeningOutcome::MemberSuspended,
             OpeningResult::TooManyMembers => OpeningOutcome::TooManyMembers,
+            OpeningResult::Other => unreachable!("only a client has it"),
         };
         Self { results: results.into_iter().map(outcome).collect() }
     }

@@ -2,10 +2,10 @@
 
 use model::{
     AdminAction, AdminOp, AdminOpId, Cap, Change, Cutoff, CutoffNumber, CutoffReport, CutoffTotals,
-    MemberId, MemberTotals, Position, Refusal, Turnover,
+    MemberId, MemberTotals, Position, Turnover,
 };
 
-use super::{Numbered, decode_id, encode_id};
+use super::{UNKNOWN_ACTION, decode_id, encode_id};
 use crate::Problem;
 use crate::proto::{self, call, change};
 
@@ -56,7 +56,7 @@ pub(super) fn decode_change(
     proto::Change { id, action }: proto::Change,
 ) -> Result<(AdminOpId, Change), Problem> {
     let action = action.ok_or_else(|| {
-        Problem::invalid("unknown_action", "this node does not support that kind of change")
+        Problem::invalid(UNKNOWN_ACTION, "this node does not support that kind of change")
     })?;
     let change = match action {
         change::Action::Block(account) => Change::Block(account.try_into()?),
@@ -89,12 +89,6 @@ pub(super) fn decode_change(
 
 pub(super) fn decode_cap(limit: u64, warn_below: u64) -> Result<Cap, Problem> {
     Ok(Cap { limit: limit.try_into()?, warn_below: warn_below.try_into()? })
-}
-
-/// Decodes an optional refusal. The outer `None` means a refusal that this version does not know,
-/// which must not be mistaken for success.
-pub(super) fn decode_refusal(refusal: Option<i32>) -> Option<Option<Refusal>> {
-    refusal.map_or(Some(None), |number| Numbered::of(number).map(Some))
 }
 
 pub(super) fn encode_cutoff(cutoff: &CutoffReport) -> proto::Cutoff {

@@ -1,11 +1,12 @@
 //! Converts the audit log's entries to and from protocol buffers.
 
 use model::{
-    Approval, Attribution, AuditAction, AuditEntry, Confirmation, CutoffNumber, MemberId,
-    OpenedRange, OpenedSums, OwnAct, PaymentKind, PaymentStep, StepAction, StepOutcome, Timestamp,
+    Approval, Attribution, AuditAction, AuditEntry, Confirmation, CutoffNumber, DeclineReason,
+    MemberId, OpenedRange, OpenedSums, OwnAct, PaymentKind, PaymentStep, Refusal, StepAction,
+    StepOutcome, Timestamp,
 };
 
-use super::admin::{decode_change, decode_refusal, encode_change};
+use super::admin::{decode_change, encode_change};
 use super::members::{decode_confirmation, encode_confirmation};
 use super::payments::{decode_payment, encode_payment};
 use super::{Numbered, decode_id, encode_id};
@@ -26,16 +27,16 @@ pub(super) fn encode_entry(entry: AuditEntry) -> proto::AuditEntry {
         asked_at_unix_ms: attribution.at_unix_ms,
         recorded_at_unix_ms: recorded.map(|it| it.0),
         approval,
-        action: Some(encode_action(action)),
+        action: encode_action(action),
     }
 }
 
-fn encode_action(action: AuditAction) -> Action {
+fn encode_action(action: AuditAction) -> Option<Action> {
     let opened = |OpenedRange { count, lowest, highest }, members| {
         let (lowest, highest) = (lowest.get(), highest.get());
         Action::Opened(audit_entry::Opened { count, lowest, highest, members })
     };
-    match action {
+    Some(match action {
         AuditAction::Changed { id, change, refusal } => Action::Changed(audit_entry::Changed {
             change: Some(encode_change(id, change)),
             refusal: refusal.map(Numbered::number),
@@ -89,7 +90,8 @@ fn encode_action(action: AuditAction) -> Action {
         AuditAction::ConfirmedBlocks(confirmation) => {
             Action::ConfirmedBlocks(encode_confirmation(confirmation))
         }
-    }
+        AuditAction::Other => return None,
+    })
 }
 
 pub(super) fn decode_entry(entry: proto::AuditEntry) -> Option<AuditEntry> {
@@ -106,18 +108,19 @@ pub(super) fn decode_entry(entry: proto::AuditEntry) -> Option<AuditEntry> {
     Some(AuditEntry {
         number: entry.number,
         attribution: Attribution { operator, at_unix_ms },
-        action: decode_action(entry.action?)?,
+        action: entry.action.and_then(decode_action).unwrap_or(AuditAction::Other),
         recorded: entry.recorded_at_unix_ms.map(Timestamp),
         approval,
     })
 }
 
+/// Returns `None` for an act of a later release, such as its switch of the rules.
 fn decode_action(action: Action) -> Option<AuditAction> {
     let member = |number: u32| MemberId::try_from(u64::from(number)).ok();
     Some(match action {
         Action::Changed(changed) => {
             let (id, change) = decode_change(changed.change?).ok()?;
-            AuditAction::Changed { id, change, refusal: decode_refusal(changed.refusal)? }
+            AuditAction::Changed { id, change, refusal: changed.refusal.map(Refusal::of) }
         }
         Action::CutOff(it) => {
             AuditAction::CutOff { id: decode_id(&it.id).ok()?, cutoff: CutoffNumber(it.cutoff) }
@@ -141,9 +144,9 @@ fn decode_action(action: Action) -> Option<AuditAction> {
             AuditAction::Upgraded { rules: u8::try_from(rules).ok()?.try_into().ok()? }
         }
         Action::Paid(audit_entry::Paid { kind, payment, declined }) => {
-            let kind = Numbered::of(kind)?;
+            let kind = <PaymentKind as Numbered>::of(kind)?;
             let outcome = match (declined, kind) {
-                (Some(reason), _) => StepOutcome::Declined(Numbered::of(reason)?),
+                (Some(reason), _) => StepOutcome::Declined(DeclineReason::of(reason)),
                 (None, PaymentKind::Hold) => StepOutcome::Held,
                 (None, PaymentKind::Void) => StepOutcome::Voided,
                 (None, _) => StepOutcome::Settled,

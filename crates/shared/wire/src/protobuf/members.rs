@@ -1,8 +1,8 @@
 //! Converts a member's calls about its own accounts to and from protocol buffers.
 
 use model::{
-    Confirmation, Decline, Leg, LivePosition, MemberId, MemberList, MemberSums, Quota, StepKey,
-    Timestamp, Transfer,
+    Confirmation, Decline, DeclineReason, Leg, LivePosition, MemberId, MemberList, MemberStatus,
+    MemberSums, Quota, StepKey, Timestamp, Transfer,
 };
 use service::{AccountList, Call, Cursor, DeclineList, MemberCall, MemberReply};
 
@@ -72,7 +72,9 @@ pub(super) fn decode_own_change(change: proto::OwnChange) -> Result<Call, Proble
             return refuse("unexpected_field", "an opening has no revision");
         }
         (Some(_), None) => return refuse("missing_field", "block_revision is missing"),
-        (None, _) => return refuse("unknown_action", "this node does not support that change"),
+        (None, _) => {
+            return refuse(super::UNKNOWN_ACTION, "this node does not support that change");
+        }
     };
     call_of(change.member, call)
 }
@@ -168,7 +170,7 @@ fn live_position(it: &proto::LivePosition) -> Option<LivePosition> {
         overdraft_limit: it.overdraft_limit.parse().ok()?,
     };
     let cap = it.cap.as_ref().map(|it| super::admin::decode_cap(it.cap, it.warn_below));
-    Some(LivePosition { sums, status: Numbered::of(it.status)?, cap: cap.transpose().ok()? })
+    Some(LivePosition { sums, status: MemberStatus::of(it.status), cap: cap.transpose().ok()? })
 }
 
 pub(super) fn decode_position(it: proto::LivePosition) -> Option<MemberReply> {
@@ -203,7 +205,7 @@ pub(super) fn decode_declines(list: proto::DeclineList) -> Option<MemberReply> {
             first: Leg { credit, amount },
             total: it.total.try_into().ok()?,
             reference: optional(&it.reference).ok()?,
-            reason: Numbered::of(it.reason)?,
+            reason: DeclineReason::of(it.reason),
             time: Timestamp(it.time_unix_ms),
         })
     };

@@ -2,8 +2,8 @@
 
 use bytes::{BufMut, Bytes, BytesMut};
 use model::{
-    AccountId, Balance, CutoffNumber, Decision, Line, MemberId, Movement, Outcome, Period, Rest,
-    TimeSpan, Timestamp,
+    AccountId, Balance, CutoffNumber, Decision, DeclineReason, Line, MemberId, Movement, Outcome,
+    Period, Rest, TimeSpan, Timestamp,
 };
 use service::{
     BadCursor, Call, Cursor, FeedPage, FeedQuery, PAGE_MAX, Reply, StatementPage, StatementQuery,
@@ -117,7 +117,7 @@ pub(super) fn decode_decision(decision: proto::Decision) -> Option<Reply> {
     let (outcome, time) = match decision.outcome? {
         decision::Outcome::Settled(settled) => (Outcome::Settled, settled.time_unix_ms),
         decision::Outcome::Declined(declined) => {
-            (Outcome::Declined(Numbered::of(declined.reason)?), declined.time_unix_ms)
+            (Outcome::Declined(DeclineReason::of(declined.reason)), declined.time_unix_ms)
         }
         decision::Outcome::Held(_) => return None,
     };

@@ -4,9 +4,9 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use model::{
-    AccountId, BadStep, CutoffNumber, Deadline, FollowUp, HoldEvent, HoldNews, HoldSeconds, Leg,
-    Notice, Payment, PaymentStep, PostingCause, PostingDetail, ReasonCode, Reference, ReturnId,
-    ReturnLabel, StepAction, StepKey, StepOutcome, Timestamp, Transfer,
+    AccountId, BadStep, CutoffNumber, Deadline, DeclineReason, FollowUp, HoldEvent, HoldNews,
+    HoldSeconds, Leg, Notice, Payment, PaymentStep, PostingCause, PostingDetail, ReasonCode,
+    Reference, ReturnId, ReturnLabel, StepAction, StepKey, StepOutcome, Timestamp, Transfer,
 };
 use service::{Call, PaymentCall, PaymentHistory, PaymentReply, Reply, StepKind, StepResult};
 
@@ -176,9 +176,13 @@ pub(super) fn decode_result(kind: reply::Kind) -> Option<(StepResult, bool)> {
     let (ending, mut expires) = (StepKey::ENDING.into(), None);
     let (outcome, number, amount, time, replayed) = match kind {
         reply::Kind::Settled(it) => (Settled, it.step, it.amount, it.time_unix_ms, it.replayed),
-        reply::Kind::Declined(it) => {
-            (Declined(Numbered::of(it.reason)?), it.step, it.amount, it.time_unix_ms, it.replayed)
-        }
+        reply::Kind::Declined(it) => (
+            Declined(DeclineReason::of(it.reason)),
+            it.step,
+            it.amount,
+            it.time_unix_ms,
+            it.replayed,
+        ),
         reply::Kind::Held(it) => {
             expires = Some(Timestamp(it.expires_unix_ms));
             (Held, 0, it.amount, it.time_unix_ms, it.replayed)
@@ -199,6 +203,7 @@ fn encode_step(&(kind, result): &(StepKind, StepResult)) -> proto::Step {
         StepKind::Post => (step::Kind::Post, None, no_code),
         StepKind::Void(code) => (step::Kind::Void, None, code),
         StepKind::Expire => (step::Kind::Expire, None, no_code),
+        StepKind::Other => (step::Kind::Unspecified, None, no_code),
         StepKind::Return(id, code) => (step::Kind::Return, Some(id), code),
     };
     proto::Step {
@@ -213,7 +218,7 @@ pub(super) fn decode_history(terms: proto::Payment, steps: Vec<proto::Step>) -> 
     let decode = |it: proto::Step| {
         let code = optional(&it.code).ok()?;
         let kind = match it.kind() {
-            step::Kind::Unspecified => return None,
+            step::Kind::Unspecified => StepKind::Other,
             step::Kind::Pay => StepKind::Pay,
             step::Kind::Hold => StepKind::Hold,
             step::Kind::Post => StepKind::Post,
@@ -246,6 +251,7 @@ pub(super) fn decode_detail(it: proto::PostingDetail) -> Option<PostingDetail> {
     let cause = match it.step.try_into().ok()? {
         0 => PostingCause::Pay { leg },
         StepKey::ENDING => PostingCause::Post { leg },
+        step if it.return_id.is_empty() => PostingCause::Other { step, leg },
         number => {
             let (return_id, code) =
                 (decode_return_id(&it.return_id).ok()?, optional(&it.code).ok()?);
@@ -284,6 +290,7 @@ pub(super) fn encode_notice(
             notice::Event::Voided
         }
         HoldEvent::Expired => notice::Event::Expired,
+        HoldEvent::Other => notice::Event::Unspecified,
         HoldEvent::PostDeclined(reason) => {
             notice.reason = reason.number();
             notice::Event::Declined
@@ -294,11 +301,11 @@ pub(super) fn encode_notice(
 
 pub(super) fn decode_notice(it: proto::Notice) -> Option<Notice> {
     let event = match it.event() {
-        notice::Event::Unspecified => return None,
+        notice::Event::Unspecified => HoldEvent::Other,
         notice::Event::Held => HoldEvent::Held { expires: Timestamp(it.expires_unix_ms) },
         notice::Event::Voided => HoldEvent::Voided(optional(&it.code).ok()?),
         notice::Event::Expired => HoldEvent::Expired,
-        notice::Event::Declined => HoldEvent::PostDeclined(Numbered::of(it.reason)?),
+        notice::Event::Declined => HoldEvent::PostDeclined(DeclineReason::of(it.reason)),
     };
     let Transfer { id, debit, credit, amount, .. } = decode_transfer(it.transfer?).ok()?;
     let hold = HoldNews {

@@ -62,6 +62,7 @@ fn of_posting(posting: &SeenPosting) -> Sighting {
     let amount = posting.posting.change.unsigned_abs().try_into().ok().filter(|_| cause.leg() == 0);
     let follow_up = match cause {
         PostingCause::Pay { .. } => None,
+        PostingCause::Other { .. } => unreachable!("the checker is of the ledger's own release"),
         PostingCause::Post { .. } => Some(FollowUp::Post(amount)),
         PostingCause::Return(label) => {
             amount.map(|amount| FollowUp::Return(label.return_id, amount, label.code))
@@ -85,6 +86,7 @@ pub(super) fn of_notice(&SeenNotice { notice, seen, .. }: &SeenNotice) -> Sighti
         HoldEvent::Held { expires } => (StepOutcome::Held, None, Some(expires)),
         HoldEvent::Voided(code) => (StepOutcome::Voided, Some(FollowUp::Void(code)), None),
         HoldEvent::Expired => (StepOutcome::Expired, None, None),
+        HoldEvent::Other => unreachable!("the checker is of the ledger's own release"),
         HoldEvent::PostDeclined(reason) => {
             (StepOutcome::Declined(reason), Some(FollowUp::Post(amount)), None)
         }

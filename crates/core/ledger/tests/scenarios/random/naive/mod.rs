@@ -184,6 +184,7 @@ impl NaiveLedger {
             Open => Ok(account),
             Blocked | Suspended => Err(AccountBlocked),
             Closed => Err(AccountClosed),
+            meridian_ledger::AccountStatus::Other => unreachable!("only a client has it"),
         }
     }
 
