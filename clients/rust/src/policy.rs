@@ -42,7 +42,11 @@ pub async fn policies(
 ) -> Result<Vec<(String, Result<NodePolicy, NoPolicy>)>, config::Error> {
     let (endpoints, ledger) = operators_endpoints(cluster)?;
     let may_wait = cluster.standby.is_some() && amendment.is_some_and(Amendment::may_restrict);
-    let timeout = if may_wait { TIMEOUT + STANDBY_WAIT } else { TIMEOUT };
+    let mut timeout = if may_wait { TIMEOUT + STANDBY_WAIT } else { TIMEOUT };
+    if amendment.is_some_and(|it| !it.revoke.is_empty()) {
+        // A node announces it once for the two-person rule, and once to see that the ledger can spare the nodes.
+        timeout += 2 * config::ANSWERS_AWAITED_MAX;
+    }
     let answer = async |endpoint: Endpoint| {
         let answer = ask(&endpoint, amendment, timeout).await;
         (endpoint.name, answer.map_err(|Failure { why, serial, .. }| NoPolicy { why, serial }))

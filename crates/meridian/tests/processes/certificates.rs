@@ -545,6 +545,29 @@ fn a_node_that_has_not_rejoined_does_not_make_a_revocation_safe() {
     assert!(!config::could_serve_without(&status, &shut_out), "a2 has been counted");
 }
 
+#[test]
+fn a_cut_between_two_other_nodes_counts_against_a_revocation() {
+    let names = |text: &str| Vec::from_iter(text.split(' ').map(str::to_owned));
+    let cases = [
+        ("a1 a2", &[("b1", "witness"), ("b2", "witness"), ("b3", "witness")][..], false),
+        ("a1 a2", &[("b1", "b2")], false),
+        ("a1 b1", &[("a2", "b2 b3"), ("a3", "b2 b3")], false),
+        ("a1 b1", &[("a2", "witness"), ("b3", "witness")], true),
+        ("b3", &[("a1", "b1 b2"), ("b1", "witness")], true),
+    ];
+    for (shut_out, cuts, expected) in cases {
+        let view = |&(name, far): &(&str, _)| config::PeerView {
+            name: name.into(),
+            unreached: names(far),
+        };
+        let (views, status) = (Vec::from_iter(cuts.iter().map(view)), healthy_status());
+        let serves = |gone: &[String]| config::could_serve_without(&status, gone);
+        assert!(serves(&names(shut_out)));
+        let found = config::could_serve_despite_cuts(&views, &names(shut_out), &serves);
+        assert_eq!(found, expected, "without {shut_out}, and with the cuts {cuts:?}");
+    }
+}
+
 /// No node is ready while one of its partitions elects a leader.
 #[test]
 fn an_election_does_not_make_a_harmless_revocation_need_force() {

@@ -1168,6 +1168,36 @@ fn the_command_revokes_no_needed_node_while_the_other_site_cannot_reach_the_witn
     house.revokes_alone("--node b3");
 }
 
+/// A busy node may refuse for a while, because it takes another for dead.
+#[test]
+fn a_node_revokes_no_needed_node_while_the_other_site_cannot_reach_the_witness() {
+    let house = House::start();
+    house.cut_site_b_from_the_witness();
+    let revoke = json!({ "revoke": (["a1", "a2"].map(|it| house.key_of(it))) });
+    for _ in 0..60 {
+        let status = house.https("alice", "a3", "POST /v1/policy", revoke.clone()).0;
+        assert_ne!(status, 200, "the revocation has stopped the ledger");
+        std::thread::sleep(Duration::from_secs(1));
+    }
+}
+
+/// The witness's answer takes 2.4 s.
+#[test]
+fn a_dead_node_can_be_revoked_through_a_far_witness() {
+    let house = House::start();
+    house.lab(&["kill b"]);
+    house.serves();
+    house.lab(&["degrade witness:all --delay-ms 300"]);
+    // The command comes once the nodes have measured the longer round trip.
+    until(|| {
+        let status = house.https("alice", "a1", "GET /v1/status", Value::Null).1;
+        status["nodes"][6]["round_trip_us"].as_u64() > Some(500_000)
+    });
+    let words = "certs revoke --node b2 --stopped b1,b2,b3 --cluster lab.json";
+    let (status, report) = house.0.spawn(words).finish();
+    assert_eq!(status, Some(0), "the revocation needs `--force`: {report}");
+}
+
 #[test]
 fn the_command_counts_on_no_site_that_does_not_answer_it() {
     let (house, mut address) = (House::start(), unused_addresses());
@@ -1231,37 +1261,6 @@ mod known_issues {
             house.0.spawn(&format!("{words} --timeout 60 --cluster lab.json")).finish().0 == Some(0)
         };
         assert!(!(3..=8).all(suspend), "one operator has stopped every payment");
-    }
-
-    /// See journal/bugs/security-912-a-revocation-relied-on-a-cut-off-site.md. A busy node may refuse
-    /// for a while, because it takes another for dead.
-    #[test]
-    #[ignore = "can pass by chance on a busy machine"]
-    #[should_panic(expected = "the revocation has stopped the ledger")]
-    fn a_node_revokes_no_needed_node_while_the_other_site_cannot_reach_the_witness() {
-        let house = House::start();
-        house.cut_site_b_from_the_witness();
-        let revoke = json!({ "revoke": (["a1", "a2"].map(|it| house.key_of(it))) });
-        for _ in 0..60 {
-            let status = house.https("alice", "a3", "POST /v1/policy", revoke.clone()).0;
-            assert_ne!(status, 200, "the revocation has stopped the ledger");
-            std::thread::sleep(Duration::from_secs(1));
-        }
-    }
-
-    /// See journal/bugs/security-887-a-far-witness-holds-up-a-revocation.md. The witness's answer takes
-    /// 2.4 s and is awaited for 1.5 s, so a busy machine only widens the gap.
-    #[test]
-    #[should_panic(expected = "the revocation needs `--force`")]
-    fn a_dead_node_can_be_revoked_through_a_far_witness() {
-        let house = House::start();
-        house.lab(&["kill b"]);
-        house.serves();
-        house.lab(&["degrade witness:all --delay-ms 300"]);
-        let words = "certs revoke --node b2 --stopped b1,b2,b3 --cluster lab.json";
-        let (status, report) = house.0.spawn(words).finish();
-        house.revokes_alone("--node b2 --stopped b1,b2,b3 --force");
-        assert_eq!(status, Some(0), "the revocation needs `--force`: {report}");
     }
 
     /// See journal/bugs/security-886-slow-links-double-the-allowance.md. The requests need not race,

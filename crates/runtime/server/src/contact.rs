@@ -19,7 +19,7 @@ use std::io;
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
-use config::{Policy, Serial};
+use config::{PeerView, Policy, Serial};
 use replication::{Location, NodeId, NodeSet, Site, Topology};
 use service::{Mode, Status};
 
@@ -225,7 +225,7 @@ impl Host {
             self.gossip.peer_awaits_first_leader(name)
                 || name == self.directory.me.name && self.gossip.awaits_first_leader()
         };
-        for peer in self.exchange_policies(&topology) {
+        for peer in self.exchange_policies(&topology, REFRESH_TIMEOUT) {
             unheard -= 1;
             if !may_have_forgotten(topology.name(peer)) {
                 heard = heard.with(peer);
@@ -242,15 +242,18 @@ impl Host {
         self.contact.is_in_touch()
     }
 
-    /// Tells the other nodes that this one is about to revoke `serials`, and yields the name of each node
+    /// Tells the other nodes that this one is about to revoke `serials`, and yields the view of each node
     /// that has answered. See [`crate::intents`].
     pub(crate) fn announce(
         self: &Arc<Self>,
         serials: &[Serial],
-    ) -> impl Iterator<Item = String> + use<> {
+        patience: Duration,
+    ) -> impl Iterator<Item = PeerView> + use<> {
         self.gossip.intents.announce(serials);
         let answers = self.directory.topology().map(|topology| {
-            self.exchange_policies(&topology).map(move |peer| topology.name(peer).to_owned())
+            let host = self.clone();
+            self.exchange_policies(&topology, patience)
+                .map(move |peer| host.gossip.view_of(topology.name(peer)))
         });
         answers.into_iter().flatten()
     }
@@ -259,6 +262,7 @@ impl Host {
     fn exchange_policies(
         self: &Arc<Self>,
         topology: &Topology,
+        patience: Duration,
     ) -> impl Iterator<Item = NodeId> + use<> {
         let (done, exchanges) = mpsc::channel();
         // A cluster file that is newer than the disk has no address for a machine that has gone since.
@@ -266,9 +270,9 @@ impl Host {
             let (host, done) = (self.clone(), done.clone());
             spawn("refresh", move || _ = host.tell_policy(peer).map(|()| done.send(peer)));
         }
-        let deadline = Instant::now() + REFRESH_TIMEOUT;
-        let patience = move || deadline.saturating_duration_since(Instant::now());
-        std::iter::from_fn(move || exchanges.recv_timeout(patience()).ok())
+        let deadline = Instant::now() + patience;
+        let left = move || deadline.saturating_duration_since(Instant::now());
+        std::iter::from_fn(move || exchanges.recv_timeout(left()).ok())
     }
 
     /// Fails unless this node has reason to think that it would know if the peer's certificate were

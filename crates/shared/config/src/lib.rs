@@ -85,7 +85,10 @@ pub use policy::{
 pub use policy_file::PolicyFile;
 pub use presence::{Presence, presence_of};
 pub use relay::relay_server_name;
-pub use revocation_check::{INTENT_LASTS, could_serve_after_evicting, could_serve_without};
+pub use revocation_check::{
+    ANSWERS_AWAITED_MAX, INTENT_LASTS, PeerView, answers_awaited, could_serve_after_evicting,
+    could_serve_despite_cuts, could_serve_without,
+};
 pub use roots::{RootName, Roots, is_same_authority};
 pub use serial::Serial;
 pub use sightings::{Sighting, Sightings};

@@ -13,6 +13,47 @@ use crate::Site;
 /// How long nodes remember that one of them is about to revoke a node's certificate.
 pub const INTENT_LASTS: Duration = Duration::from_secs(10);
 
+/// An answer to an announcement takes a new connection, and so four or five round trips.
+const ROUND_TRIPS_AWAITED: u32 = 6;
+const ANSWERS_AWAITED_MIN: Duration = Duration::from_millis(1500);
+/// This is enough at any round trip with which nodes stay in touch, and leaves the announcement time to last.
+pub const ANSWERS_AWAITED_MAX: Duration = Duration::from_secs(4);
+
+/// A node's answer to the announcement of a revocation.
+#[derive(Clone, Debug, Default)]
+pub struct PeerView {
+    pub name: String,
+    /// The nodes with which it has no working link.
+    pub unreached: Vec<String>,
+}
+
+/// How long the node with this status waits for the answers to an announcement.
+pub fn answers_awaited(status: Option<&Status>) -> Duration {
+    let slowest =
+        status.iter().flat_map(|it| &it.nodes).filter_map(|it| it.round_trip_us).max().unwrap_or(0);
+    let time = Duration::from_micros(slowest).saturating_mul(ROUND_TRIPS_AWAITED);
+    time.clamp(ANSWERS_AWAITED_MIN, ANSWERS_AWAITED_MAX)
+}
+
+/// Whether some of the nodes that are not `gone` all reach each other, by these views, and `could_serve_without`
+/// the rest. One node's status shows no cut between two others.
+pub fn could_serve_despite_cuts(
+    views: &[PeerView],
+    gone: &[String],
+    could_serve_without: &impl Fn(&[String]) -> bool,
+) -> bool {
+    if !could_serve_without(gone) {
+        return false;
+    }
+    let cut = views.iter().filter(|it| !gone.contains(&it.name)).find_map(|view| {
+        let far = Vec::from_iter(view.unreached.iter().filter(|it| !gone.contains(it)).cloned());
+        (!far.is_empty()).then(|| [vec![view.name.clone()], far])
+    });
+    let serves =
+        |end: &Vec<_>| could_serve_despite_cuts(views, &[gone, end].concat(), could_serve_without);
+    cut.is_none_or(|ends| ends.iter().any(serves))
+}
+
 /// Whether the ledger would serve if the nodes called `shut_out` were to vanish now.
 pub fn could_serve_without(status: &Status, shut_out: &[String]) -> bool {
     let left = |names: &[String], sites: &[Site]| {

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use config::{CONFIRM_WITHIN, Identity, Policy, PolicyFile, Serial, Site, Stamp};
+use config::{CONFIRM_WITHIN, Identity, PeerView, Policy, PolicyFile, Serial, Site, Stamp};
 use ledger::{Note, ProposalAnswer, ProposalNumber, ProposalQuery};
 use service::{Reply, Status};
 use wire::{Class, Problem};
@@ -103,7 +103,7 @@ async fn may_revoke_alone(
 ) -> bool {
     let (backend, before) = (operator.backend.clone(), status(session.clone()).await.ok());
     let nodes = backend.nodes_with(serials);
-    let allowed = |status: Option<&Status>, heard: Option<&[String]>| {
+    let allowed = |status: Option<&Status>, heard: Option<&[PeerView]>| {
         let (mut announcement, backend) =
             (of_callers(file, &operator, serials)?, &*operator.backend);
         if !nodes.is_empty() {
@@ -112,13 +112,15 @@ async fn may_revoke_alone(
         Some(announcement)
     };
     let Some(announcement) = allowed(before.as_deref(), None) else { return false };
+    let patience = config::answers_awaited(before.as_deref());
     // Only an answer from each node shows which of them the ledger can count on.
     let awaited = match before.filter(|_| nodes.is_empty()) {
         _ if announcement.is_empty() && nodes.is_empty() => return true,
         Some(status) => status.nodes.len() / 2 + 1,
         None => usize::MAX,
     };
-    let announce = move || Vec::from_iter(backend.announce_revocation(&announcement).take(awaited));
+    let announce =
+        move || Vec::from_iter(backend.announce_revocation(&announcement, patience).take(awaited));
     let heard = session.lanes.surveys.run(announce).await;
     allowed(status(session.clone()).await.ok().as_deref(), Some(&heard)).is_some()
 }
@@ -160,7 +162,7 @@ fn of_nodes(
     file: &PolicyFile,
     backend: &dyn Backend,
     status: &Status,
-    heard: Option<&[String]>,
+    heard: Option<&[PeerView]>,
     named: &[String],
     serials: &[Serial],
 ) -> Option<Vec<Serial>> {
@@ -172,12 +174,18 @@ fn of_nodes(
     let is_out = |key: Serial| announced.iter().any(|it| it.covers(key)) || policy.is_revoked(key);
     let is_made = serials.iter().all(|&it| policy.is_revoked(it));
     let without_certificate = backend.machines_without_certificate(&policy);
-    let is_silent = |name: &String| heard.is_some_and(|all| !all.contains(name));
+    let is_silent = |name: &String| heard.is_some_and(|all| all.iter().all(|it| it.name != *name));
     let could_serve_without = |mut gone: Vec<String>| {
         gone.extend(status.nodes.iter().map(|it| it.name.clone()).filter(is_silent));
         let evicted = policy.evicted.and_then(|it| it.value.site());
-        config::could_serve_without(status, &gone)
-            && evicted.is_none_or(|site| config::could_serve_after_evicting(site, status, &gone))
+        let views = heard.unwrap_or_default();
+        config::could_serve_despite_cuts(views, &gone, &|gone| {
+            config::could_serve_without(status, gone)
+        }) && evicted.is_none_or(|site| {
+            config::could_serve_despite_cuts(views, &gone, &|gone| {
+                config::could_serve_after_evicting(site, status, gone)
+            })
+        })
     };
     // Only a fresh answer shows which certificate a node has now.
     let is_in_doubt = |name: &String| {

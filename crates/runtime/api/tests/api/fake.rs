@@ -267,8 +267,13 @@ impl Backend for State {
         names.filter(|name| serials.iter().any(|it| it.is_of_node(name))).collect()
     }
 
-    fn announce_revocation(&self, _: &[config::Serial]) -> Box<dyn Iterator<Item = String>> {
-        Box::new(self.seen.get().cloned().into_iter().flat_map(|it| it.nodes).map(|it| it.name))
+    fn announce_revocation(
+        &self,
+        _: &[config::Serial],
+        _: Duration,
+    ) -> Box<dyn Iterator<Item = config::PeerView>> {
+        let nodes = self.seen.get().cloned().into_iter().flat_map(|it| it.nodes);
+        Box::new(nodes.map(|it| config::PeerView { name: it.name, unreached: Vec::new() }))
     }
 
     fn begin_cut(&self, _: ledger::CutTag) {}
