@@ -1,6 +1,8 @@
 //! A backup's manifest. It names every file that a restore needs, so a restore never reads an
 //! earlier manifest.
 
+use std::collections::BTreeMap;
+
 use config::{Certificate, DocumentSigner, DocumentVerifier, Policy, Serial};
 use ledger::{ArchiveDigest, BackupCut};
 use serde::{Deserialize, Serialize};
@@ -55,6 +57,9 @@ pub struct Manifest {
     #[serde(rename = "pieces")]
     pub(crate) increments: Vec<Increment>,
     pub(crate) policy: Policy,
+    /// As in the cluster file. A restore from an older file would otherwise accept an abandoned ledger's keys.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) recoveries: BTreeMap<Uuid, Uuid>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use backup::host_records::LatestBackup;
 use backup::{BackupDirectory, Destination, Manifest, Restored};
-use config::{Cluster, Origin};
+use config::{BackupMark, Cluster, Origin};
 use serde_json::json;
 
 use super::backup::{BackupChoice, describe};
@@ -91,6 +91,16 @@ pub fn run(
                 from.display()
             );
         }
+        if !rehearsal && which.backup.is_none() {
+            let Manifest { number, begun_at, cluster: ledger, .. } = &checked.manifest;
+            let stored = checked.stored_policy(predecessor.iter().chain(&stores_of));
+            anyhow::ensure!(
+                stored.policy.last_backup <= Some(BackupMark { ledger: *ledger, epoch: checked.cut().0 }),
+                "the object stores know of a later backup than the newest in {}, which is of {begun_at}. Look \
+                 for that one, or lose what only it has with --backup {number}",
+                from.display()
+            );
+        }
         let (mut json, text) = describe(&checked);
         if checked.manifest.signer.is_none() && predecessor.is_none() && !rehearsal {
             remark("warning: this backup does not list the old nodes; make sure that they have stopped");
@@ -147,7 +157,7 @@ pub(super) fn warn_of_unanswered_stores(faults: &BTreeSet<String>) {
     for fault in faults {
         remark(format!(
             "warning: the new cluster announces a loss of unknown age, because an object store may know of \
-             lost transfers from before the backup. If it can be brought back, do that before you start any \
+             lost transfers from before the backup, or of revocations after it. If it can be brought back, do that before you start any \
              node, and restore again into a new directory: {fault}"
         ));
     }

@@ -552,7 +552,7 @@ fn a_cut_between_two_other_nodes_counts_against_a_revocation() {
         ("a1 a2", &[("b1", "witness"), ("b2", "witness"), ("b3", "witness")][..], false),
         ("a1 a2", &[("b1", "b2")], false),
         ("a1 b1", &[("a2", "b2 b3"), ("a3", "b2 b3")], false),
-        ("a1 b1", &[("a2", "witness"), ("b3", "witness")], true),
+        ("a3 b3", &[("a2", "witness"), ("b2", "witness")], true),
         ("b3", &[("a1", "b1 b2"), ("b1", "witness")], true),
     ];
     for (shut_out, cuts, expected) in cases {

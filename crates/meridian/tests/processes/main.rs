@@ -55,6 +55,7 @@ mod slow_links;
 mod standby;
 mod standby_by_shell;
 mod stopped_debits;
+mod stored_policy;
 mod successors;
 mod supersession;
 mod unpaid;

@@ -15,7 +15,7 @@ use aws_lc_rs::digest::SHA256;
 use aws_lc_rs::hkdf::{HKDF_SHA256, Prk, Salt};
 use bytes::Bytes;
 
-use crate::{Fault, Name};
+use crate::Fault;
 
 pub const SEGMENT_LEN: u64 = 32 << 20;
 /// An object holds a segment, and then a table of that segment's IDs.
@@ -60,7 +60,7 @@ impl Key {
         bytes
     }
 
-    pub(crate) fn cipher(&self, name: Name) -> Cipher {
+    pub(crate) fn cipher(&self, name: impl ToString) -> Cipher {
         let name = name.to_string();
         let info = [name.as_bytes()];
         let key = self.0.expand(&info, &AES_256_GCM_SIV).expect("the length is the hash's");
@@ -92,6 +92,19 @@ impl Cipher {
             object.extend_from_slice(tag.expect("a block is short enough").as_ref());
         }
         object.into()
+    }
+
+    /// Seals an object that has any length, and is read whole.
+    pub fn seal_whole(&self, mut content: Vec<u8>) -> Bytes {
+        let sealed = self.0.seal_in_place_append_tag(nonce(0), Aad::empty(), &mut content);
+        sealed.expect("it is short enough");
+        content.into()
+    }
+
+    pub fn open_whole(&self, sealed: &[u8]) -> Result<Vec<u8>, Fault> {
+        let mut bytes = sealed.to_vec();
+        let content = self.0.open_in_place(nonce(0), Aad::empty(), &mut bytes);
+        Ok(content.map_err(|_| Fault::Damaged)?.to_vec())
     }
 
     /// Returns `range` of the segment, given the [`sealed_range`] of the object.

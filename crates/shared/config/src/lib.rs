@@ -79,7 +79,7 @@ pub use notary::{Notary, Signed};
 pub use notes::{RecentActs, note, note_of_confirmed_limit};
 pub use peer_clock::PeerClock;
 pub use policy::{
-    Amendment, Eviction, EvictionThreshold, Limit, LimitSet, Limited, Policy,
+    Amendment, BackupMark, Eviction, EvictionThreshold, Limit, LimitSet, Limited, Policy,
     REVOCATION_SPREADS_WITHIN, Stamp, Versioned,
 };
 pub use policy_file::PolicyFile;

@@ -140,6 +140,7 @@ impl Policy {
             two_person: _,
             machine_requests: _,
             recent_acts: _,
+            last_backup: _,
         } = self;
         let mut notes = Vec::new();
         for (of, it) in limits.iter().filter(|&(of, it)| earlier.limits.get(of) != Some(it)) {

@@ -68,6 +68,20 @@ pub struct Policy {
     pub machine_requests: BTreeMap<Serial, Versioned<String>>,
     #[serde(skip_serializing_if = "RecentActs::is_empty")]
     pub recent_acts: RecentActs,
+    /// The latest backup that a node was told is saved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_backup: Option<BackupMark>,
+}
+
+/// Where a backup was cut. A later one compares as greater.
+#[derive(
+    Clone, Copy, Debug, Default, Deserialize, Eq, JsonSchema, Ord, PartialEq, PartialOrd, Serialize,
+)]
+#[schemars(inline)]
+pub struct BackupMark {
+    #[schemars(with = "String")]
+    pub ledger: Uuid,
+    pub epoch: u64,
 }
 
 /// An operator's change to the policy. It is safe to repeat.
@@ -352,8 +366,15 @@ impl Policy {
             two_person: _,
             machine_requests: _,
             recent_acts: _,
+            last_backup: _,
         } = self;
         Self { revoked, limits, evict_over_ms, ..Self::default() }
+    }
+
+    /// What a restore or a recovery needs to be told, if it has no disk that knows.
+    pub fn for_stores(&self) -> Self {
+        let Self { two_person, last_backup, .. } = *self;
+        Self { two_person, last_backup, ..self.clone().for_successor() }
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -379,6 +400,7 @@ impl Policy {
             }
         }
         self.recent_acts.merge(other.recent_acts);
+        self.last_backup = self.last_backup.max(other.last_backup);
     }
 }
 

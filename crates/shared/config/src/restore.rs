@@ -1,11 +1,13 @@
 //! Creates the files of a new cluster that is restored from another cluster's backup.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use model::Placement;
+use uuid::Uuid;
 
 use crate::authority::Authority;
 use crate::error::OfFile;
@@ -65,6 +67,12 @@ impl Cluster {
             None => cluster.create_authority()?,
         }
         cluster.write_key_and_save(placement.key)
+    }
+
+    /// This cluster, with the recoveries that a backup knows of and its file may be too old for.
+    pub fn with_recoveries(&self, known: &BTreeMap<Uuid, Uuid>) -> Self {
+        let recoveries = known.iter().chain(&self.recoveries).map(|(&old, &new)| (old, new));
+        Self { recoveries: recoveries.collect(), ..self.clone() }
     }
 
     /// Gives the operator `operator` a key, unless this directory has any operator's, or `policy` has

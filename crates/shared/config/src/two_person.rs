@@ -34,6 +34,11 @@ impl Policy {
         self.two_person.filter(|rule| rule.ledger == ledger).map(|rule| rule.is_on)
     }
 
+    /// Whether the rule was on when last heard of. A ledger that follows a loss must then begin with it.
+    pub fn had_two_person_rule(&self) -> bool {
+        self.two_person.is_some_and(|rule| rule.is_on)
+    }
+
     /// Whether this is worth spreading. A later epoch alone is not, or the policy would change all the time.
     pub fn is_outdated_by(&self, seen: TwoPersonRule) -> bool {
         self.two_person < Some(seen) && self.two_person_rule_of(seen.ledger) != Some(seen.is_on)

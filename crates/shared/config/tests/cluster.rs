@@ -554,43 +554,39 @@ fn a_revocation_that_a_restore_repeats_keeps_its_time_unless_its_record_has_none
     assert_eq!(undated, restored.at_ms);
 }
 
+/// The backup is of a ledger that passed over the abandoned one, and the file is from before both.
+#[test]
+fn a_restore_with_an_old_file_and_a_new_backup_refuses_the_revoked_key_of_an_abandoned_one() {
+    let ((directory, old), bank) = (create(), Identity::Member(7.try_into().unwrap()));
+    let mut policy = meridian_config::Policy::default();
+    std::thread::sleep(std::time::Duration::from_millis(3));
+    let mut abandoned = restored(&old, &directory.path().join("abandoned"), &policy);
+    abandoned.issue(&[bank.clone()].into(), None).unwrap();
+    let key = Certificate::load(&abandoned.files_of(&bank).unwrap().cert).unwrap();
+    let stamp = meridian_config::Stamp { at_ms: u64::MAX, by: Default::default() };
+    policy.revoked.insert(old.generations([]).unwrap().all_of(&bank), stamp);
+    let served = restored(&old, &directory.path().join("served"), &policy);
+    assert!(policy.has_missed_by_name(&key, served.id, &served.recoveries));
+
+    let (file, placement) = (directory.path().join("new/cluster.json"), old.placement().unwrap());
+    let (backed_up, origin) =
+        (Predecessor { ledger: served.id, loss: Loss::Unknown }, meridian_config::Origin::Restore);
+    let new = Cluster::create_successor(
+        &file,
+        placement,
+        plans(),
+        backed_up,
+        origin,
+        Some(&old.with_recoveries(&served.recoveries)),
+        &policy,
+    )
+    .unwrap();
+    let is_refused = policy.has_missed_by_name(&key, new.id, &new.recoveries);
+    assert!(is_refused, "the old file has made that key valid again");
+}
+
 mod known_issues {
     use super::*;
-
-    /// The backup is of a ledger that passed over the abandoned one, and the file is from before both.
-    #[test]
-    #[should_panic(expected = "the old file has made that key valid again")]
-    fn a_restore_with_an_old_file_and_a_new_backup_refuses_the_revoked_key_of_an_abandoned_one() {
-        let ((directory, old), bank) = (create(), Identity::Member(7.try_into().unwrap()));
-        let mut policy = meridian_config::Policy::default();
-        std::thread::sleep(std::time::Duration::from_millis(3));
-        let mut abandoned = restored(&old, &directory.path().join("abandoned"), &policy);
-        abandoned.issue(&[bank.clone()].into(), None).unwrap();
-        let key = Certificate::load(&abandoned.files_of(&bank).unwrap().cert).unwrap();
-        let stamp = meridian_config::Stamp { at_ms: u64::MAX, by: Default::default() };
-        policy.revoked.insert(old.generations([]).unwrap().all_of(&bank), stamp);
-        let served = restored(&old, &directory.path().join("served"), &policy);
-        assert!(policy.has_missed_by_name(&key, served.id, &served.recoveries));
-
-        let (file, placement) =
-            (directory.path().join("new/cluster.json"), old.placement().unwrap());
-        let (backed_up, origin) = (
-            Predecessor { ledger: served.id, loss: Loss::Unknown },
-            meridian_config::Origin::Restore,
-        );
-        let new = Cluster::create_successor(
-            &file,
-            placement,
-            plans(),
-            backed_up,
-            origin,
-            Some(&old),
-            &policy,
-        )
-        .unwrap();
-        let is_refused = policy.has_missed_by_name(&key, new.id, &new.recoveries);
-        assert!(is_refused, "the old file has made that key valid again");
-    }
 
     /// The abandoned restore was made a minute before the revocation, on a host whose clock was an hour ahead.
     #[test]

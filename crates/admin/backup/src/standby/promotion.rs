@@ -334,7 +334,9 @@ impl<'a> Machines<'a> {
                 latest = latest.max(successor);
             }
         }
-        let mut policy = self.policy().for_successor();
+        let policy = self.policy();
+        let keeps_two_person = self.cluster.keeps_two_person || policy.had_two_person_rule();
+        let mut policy = policy.for_successor();
         self.cluster.repeat_revocations(&mut policy, stamp)?;
         let own = Certificate::load(&self.follows()?.credentials.cert)?.serial;
         let revoke = range_of_former_nodes(self.cluster)?.into_iter().chain([own]).collect();
@@ -346,7 +348,7 @@ impl<'a> Machines<'a> {
             predecessor: Predecessor { ledger: old, loss },
             lost_ledger: if loss == Loss::Nothing { lost_ledger } else { Some(latest) },
             position: candidate.position.clone(),
-            keeps_two_person: self.cluster.keeps_two_person,
+            keeps_two_person,
             policy,
             stamp,
         })

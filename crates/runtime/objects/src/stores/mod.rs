@@ -2,6 +2,7 @@
 
 mod inspect;
 mod loss_note;
+mod policy_copy;
 mod read;
 mod survey;
 mod upload;

@@ -132,3 +132,27 @@ fn a_new_directory_is_open_to_whoever_can_write_to_the_folder() {
     // The operator's umask must not hide the object either.
     assert_eq!(access(&object), (access(&a).0, access(&a).1, 0o100_640));
 }
+
+#[test]
+fn a_store_can_neither_read_nor_invent_nor_move_a_copy_of_the_policy() {
+    let directory = tempfile::tempdir().unwrap();
+    let folder = Backend::open("a", Location::Folder(directory.path().into())).unwrap();
+    let (stores, [one, other]) = (stores([folder], PATIENT), [1, 2].map(uuid::Uuid::from_u128));
+    let file = |ledger| directory.path().join(format!("v1/{ledger}/policy"));
+    assert_eq!(stores.policies(one), []);
+    for ledger in [one, one, other] {
+        stores
+            .update_policy(ledger, |found| [found.unwrap_or_default(), b"secret"].concat())
+            .unwrap();
+    }
+    assert_eq!(stores.policies(one), [Ok(b"secretsecret".to_vec())]);
+
+    let sealed = std::fs::read(file(one)).unwrap();
+    assert!(!sealed.windows(6).any(|it| it == b"secret"));
+    for forged in [sealed, b"{}".to_vec()] {
+        std::fs::write(file(other), forged).unwrap();
+        assert!(matches!(stores.policies(other)[..], [Err(_)]));
+    }
+    stores.update_policy(other, |found| found.unwrap_or(b"anew").to_vec()).unwrap();
+    assert_eq!(stores.policies(other), [Ok(b"anew".to_vec())]);
+}
