@@ -253,6 +253,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1590 The authority's root is replaced through `ca.pem`, in three steps](decisions/1590-replacing-the-root.md)
 - [1591 The two-person rule travels in the policy, with the epoch at which a replica showed it](decisions/1591-the-rule-travels-in-the-policy.md)
 - [721 The policy carries recent acts](decisions/721-the-policy-carries-recent-acts.md)
+- [1800 The object stores keep a copy of the policy](decisions/1800-the-object-stores-keep-the-policy.md)
 - [740 After a loss, an unknown ID needs the user's word](decisions/740-after-a-loss-an-unknown-id-needs-the-users-word.md)
 - [1121 A row with two readings is refused](decisions/1121-a-row-with-two-readings-is-refused.md)
 - [1122 Checksums from the client to the parser](decisions/1122-checksums-from-the-client-to-the-parser.md)
@@ -605,7 +606,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-925](bugs/clients-925-a-return-of-a-lost-post-was-not-used-up.md) | Step 3 did not use up a return whose post was lost | Fixed |
 | [clients-950](bugs/clients-950-step-3-spared-a-transfer-that-was-given-up.md) | Across two changes of ledger, step 3 spared a transfer that had been given up | Fixed |
 | [clients-951](bugs/clients-951-step-4-paid-anew-too-little-and-too-much.md) | Step 4 did not pay an expired hold anew, and let a returned payment be paid twice | Fixed |
-| [clients-1652](bugs/clients-1652-the-rust-client-cannot-read-a-new-reason.md) | The Rust client cannot read a reason for a decline that is newer than itself | Open |
+| [clients-1652](bugs/clients-1652-the-rust-client-cannot-read-a-new-reason.md) | The Rust client cannot read a reason for a decline that is newer than itself | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -1097,14 +1098,14 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-862](bugs/security-862-a-repeated-approvals-off-forgot-the-rule.md) | Repeating an old `approvals off` made a host forget the rule | Fixed |
 | [security-885](bugs/security-885-a-replacement-could-not-be-confirmed.md) | A second operator could not confirm a replacement | Fixed |
 | [security-886](bugs/security-886-slow-links-double-the-allowance.md) | On slow links, one operator can revoke two others | Partly fixed |
-| [security-887](bugs/security-887-a-far-witness-holds-up-a-revocation.md) | With a site down and a far witness, revoking a node needs `--force` | Partly fixed |
+| [security-887](bugs/security-887-a-far-witness-holds-up-a-revocation.md) | With a site down and a far witness, revoking a node needs `--force` | Fixed |
 | [security-888](bugs/security-888-old-nodes-obeyed-a-revoked-operator.md) | Amid an upgrade, a revocation succeeded although old nodes still obeyed the key | Fixed |
 | [security-892](bugs/security-892-a-new-default-races-a-limit.md) | A new default rate limit can race one operator's limit | Fixed |
 | [security-893](bugs/security-893-one-operator-replaces-an-absent-machine.md) | One operator can replace a briefly absent machine for good | Fixed |
 | [security-910](bugs/security-910-a-replacement-left-the-old-machine-in.md) | A replacement could succeed and leave the old machine in | Fixed |
 | [security-911](bugs/security-911-a-restarted-node-took-the-rule-for-off.md) | A node that had just restarted took the two-person rule for off | Fixed |
 | [security-931](bugs/security-931-a-node-that-is-behind-takes-the-rule-for-off.md) | A node that is behind takes the two-person rule for off | Fixed |
-| [security-912](bugs/security-912-a-revocation-relied-on-a-cut-off-site.md) | A revocation relied on a site that could not reach the witness | Partly fixed |
+| [security-912](bugs/security-912-a-revocation-relied-on-a-cut-off-site.md) | A revocation relied on a site that could not reach the witness | Fixed |
 | [security-965](bugs/security-965-a-site-that-is-behind-demands-a-second-operator.md) | At a site that was catching up, a large revocation needs a second operator even without the rule | Fixed |
 | [security-1631](bugs/security-1631-an-earlier-ca-pem-brought-a-retired-root-back.md) | An earlier `ca.pem` brought a retired root back | Fixed |
 | [security-1651](bugs/security-1651-the-standbys-earlier-certificate-stays-valid.md) | The command that ends the standby's rotation fails | Open |

@@ -20,6 +20,8 @@ Looking the note up in the node's own replica would not do, because a node need 
 To rule out a false backup, nodes would have to sign each cut, which needs a new backup format. It was not attempted, because it is a feature. Signatures that a restore only checks when they are there would not do:
 every backup so far has none and must still open, so a forger would leave them out. A restore needs the authority's key, so a false backup moves no money without whoever guards that.
 
+With object stores, a restore now puts back the revocations and the two-person rule that a false backup leaves out. False balances still pass: [decision 1800](../decisions/1800-the-object-stores-keep-the-policy.md) says why the cuts are not compared.
+
 ## Tests
 `no_cut_is_made_and_no_record_is_copied_before_the_audit_log_has_the_note` replaces the expected failure. `a_ledger_that_cannot_commit_gives_out_only_the_callers_own_audited_cut` failed without the fix, on real processes.
 `one_operator_cannot_sign_a_false_backup` is expected to fail.

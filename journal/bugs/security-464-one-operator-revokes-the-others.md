@@ -24,6 +24,9 @@ The nodes get the same request with the same key. They must obey in the first, a
 The authority's key breaks the tie. It issues a certificate under a new name, which no earlier revocation covers, and that one revokes the thief. docs/security.md has the steps.
 On a lab they brought service back, with no restart, after one key had revoked the other operator and all seven nodes.
 
+`meridian init` does not demand three operators, as a study advised, and was left so. The deployment guide's `init` names no operator, so it would fail.
+It would also have to make all three keys on one host, where one person could keep them, or wait for three signing requests. The guide says to give three people the role.
+
 ## Tests
 `it_takes_two_operators_to_revoke_the_others_or_the_members_or_the_nodes` and `one_operator_revokes_no_more_by_asking_every_node_at_once` failed without the fix.
 `one_of_two_operators_cannot_revoke_the_other` and `without_the_two_person_rule_one_operator_cannot_revoke_all_the_others` are expected to fail.

@@ -15,3 +15,11 @@ Both entries arrive, and their `asked_at` has the right order.
 Refusing the 33rd change was not built: with 32 changes, one operator could then keep another from undoing a drain or a limit throughout an outage.
 
 **Cost.** The policy grows by about 6 KB (calculated). A node of the release before passes none of it on.
+
+**Numbering the settings** was studied, and not built. A number shows a node that it has missed a change, but does not give it that change. It then has three choices:
+
+- Wait for the nodes that have it. They may be down or lost, so an act that is in force would stay out of the audit log without bound.
+- Record what it has, as now. The number would let a reader sort the entries, but `asked_at` already does: for one setting, it is the order in which they took effect.
+- Be sent every unrecorded change. One operator could then put 100,000 into a policy that precedes every message, or, with a limit for each operator, be refused a change in an outage.
+
+The first and the last are worse than entries out of order.

@@ -22,3 +22,5 @@ Neither side can know what the other has done. So one of them would have to refu
 **Cost.** An announcement sends the news on each link once more, at most four times a second.
 
 **Way out.** The authority's key issues a certificate under a new name, which [revokes the thief's](../../docs/security.md#revoking-many-keys).
+
+`meridian init` does not demand three operators: see [security-464](security-464-one-operator-revokes-the-others.md). Three would not be enough here, since the thief can revoke one on each side.

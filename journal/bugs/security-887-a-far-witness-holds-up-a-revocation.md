@@ -1,6 +1,6 @@
 # security-887: With a site down and a far witness, revoking a node needs `--force`
 
-**Status:** Partly fixed. It again takes the same delay as in `4702c5b8`.
+**Status:** Fixed.
 
 **Found by:** A model acting as a tester, on labs.
 
@@ -13,9 +13,10 @@ The fix of [liveness-766](liveness-766-many-revocations-choke-a-thin-link.md) ad
 **Fix.** A listener that is in touch sends its offer right behind its introduction, unless the dialler's key is revoked. One that is out of touch still waits for its survey.
 An emptied node would otherwise offer nothing, and every attempt to dial it would put the whole policy on a thin link.
 
-**What remains.** Four round trips exceed 1.5 s if each takes over about 370 ms. The refusal names the way out, which is `--force`.
-A longer wait does not fit: a command gives a node 3 s, and under the two-person rule a silent node uses up one whole wait before this one begins.
+**Second fix.** Four round trips exceeded 1.5 s if each took over about 370 ms. The wait is now six of the slowest measured round trips, from 1.5 s to 4 s. Nodes lose touch at 750 ms anyway.
+A command gave a node 3 s, which did not fit. It still gives it 3 s to connect, and then up to 11 s in all for a revocation.
+In the moments after a link has become slow, the measured round trip is still short, and the request may have to be repeated.
 
-**Tests.** `a_listener_makes_its_offer_before_it_hears_the_dialler_unless_that_is_revoked`, on real sockets. `a_dead_node_can_be_revoked_through_a_far_witness` is expected to fail, and first checks that `--force` works.
+**Tests.** `a_listener_makes_its_offer_before_it_hears_the_dialler_unless_that_is_revoked`, on real sockets. `a_dead_node_can_be_revoked_through_a_far_witness` was expected to fail, and passes.
 
-**Cost.** None.
+**Cost.** A node that hangs after its handshake holds a revocation's command up for 11 s. A false witness can stretch each wait to 4 s.
