@@ -1188,6 +1188,13 @@ fn a_dead_node_can_be_revoked_through_a_far_witness() {
     house.lab(&["kill b"]);
     house.serves();
     house.lab(&["degrade witness:all --delay-ms 300"]);
+    // The sudden delay makes the witness seem dead for a moment, and a refusal would then be right.
+    for node in ["a1", "a2", "a3"] {
+        until(|| {
+            let status = house.https("alice", node, "GET /v1/status", Value::Null).1;
+            status["nodes"][6]["round_trip_us"].as_u64() > Some(500_000)
+        });
+    }
     let words = "certs revoke --node b2 --stopped b1,b2,b3 --cluster lab.json";
     let (status, report) = house.0.spawn(words).finish();
     house.revokes_alone("--node b2 --stopped b1,b2,b3 --force");

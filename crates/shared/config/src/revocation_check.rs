@@ -27,7 +27,7 @@ pub struct PeerView {
     pub unreached: Vec<String>,
 }
 
-/// How long the node with this status waits for the answers to an announcement.
+/// How long the node with this status waits for all the answers to an announcement. A silent node uses it up.
 pub fn answers_awaited(status: Option<&Status>) -> Duration {
     let slowest =
         status.iter().flat_map(|it| &it.nodes).filter_map(|it| it.round_trip_us).max().unwrap_or(0);
