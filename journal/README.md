@@ -897,7 +897,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-1171](bugs/operations-1171-recover-trusted-an-old-witness.md) | `recover` trusted a witness that the survivors showed to be old | Narrowed |
 | [operations-1611](bugs/operations-1611-the-list-after-a-loss-lacked-stops-and-caps.md) | After a loss, the commands did not say to repeat stops of debits and caps | Fixed |
 | [operations-1613](bugs/operations-1613-a-members-settlement-did-not-add-up.md) | `settlement` told a member that the books do not add up | Fixed |
-| [operations-1650](bugs/operations-1650-a-promotion-left-the-operator-without-a-certificate.md) | A promotion left the operator without a valid certificate | Narrowed |
+| [operations-1650](bugs/operations-1650-a-promotion-left-the-operator-without-a-certificate.md) | A promotion left the operator without a valid certificate | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -1108,7 +1108,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-912](bugs/security-912-a-revocation-relied-on-a-cut-off-site.md) | A revocation relied on a site that could not reach the witness | Fixed |
 | [security-965](bugs/security-965-a-site-that-is-behind-demands-a-second-operator.md) | At a site that was catching up, a large revocation needs a second operator even without the rule | Fixed |
 | [security-1631](bugs/security-1631-an-earlier-ca-pem-brought-a-retired-root-back.md) | An earlier `ca.pem` brought a retired root back | Fixed |
-| [security-1651](bugs/security-1651-the-standbys-earlier-certificate-stays-valid.md) | The command that ends the standby's rotation fails | Open |
+| [security-1651](bugs/security-1651-the-standbys-earlier-certificate-stays-valid.md) | The command that ends the standby's rotation fails | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |

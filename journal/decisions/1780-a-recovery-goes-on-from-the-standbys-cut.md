@@ -26,6 +26,12 @@ Only the last was built.
 - **A cut has no watermark,** and survivors may have deleted segments. The new checkpoint gets the highest that any of them has acted on.
 - **A loss needs a word on the standby.** The survivors' policy says whether there is one, so an old cluster file does not hide it.
 
+## What was run
+Besides the tests, on a busy machine, so without times:
+
+- A ledger with 100,000 accounts and 30 MB of records that its survivors lacked, one of which was empty. The command was killed twelve times, seven of them during the conversion. The next run finished it, and all six replicas were sound.
+- A ledger that had been recovered before, and had since moved replicas off two removed machines. It was recovered from the standby, at once recovered again without another machine, and was sound.
+
 ## Limits
 - The digest proves one history only as far as the survivors' checkpoints. A ledger that lost a history after those, unnoticed by a standby that then never met it again, is not detected.
 - If no survivor has a checkpoint from before the cut, the whole archive passes through the operator's host. Real processes test that only for a ledger that has no checkpoint yet, and a unit test for one whose checkpoints are too late.

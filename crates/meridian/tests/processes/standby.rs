@@ -362,6 +362,99 @@ fn a_standby_that_is_given_up_stops() {
     regions.pay(NEAR, 1);
 }
 
+/// Rotates a certificate with this region's file, and returns the `certs revoke` command that is printed.
+fn rotate(dir: &TestDir, holder: &str, region: &str) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meridian"));
+    command.args(format!("certs rotate {holder} {region}").split(' ')).current_dir(dir.path());
+    let text = String::from_utf8(command.output().unwrap().stdout).unwrap();
+    format!("{} {region}", text.lines().last().unwrap().trim().strip_prefix("meridian ").unwrap())
+}
+
+#[test]
+fn the_printed_commands_end_the_standbys_rotations_and_a_promotion_revokes_all_that_may_copy() {
+    let regions = Regions::new();
+    let dir = &regions.0;
+    let serial = |file: &Path| config::Certificate::load(file).unwrap().serial;
+    let of_standby = || serial(&regions.far().follows.unwrap().credentials.cert);
+    let of_a1 = |cluster: config::Cluster| serial(&cluster.node("a1").unwrap().cert);
+    let policy = |cluster: &config::Cluster| {
+        let answer = https(cluster, Caller::Operator, "b1", "GET /v1/policy", &Value::Null);
+        serde_json::from_value::<config::Policy>(answer.unwrap().1).unwrap()
+    };
+    let earlier = [of_standby(), of_a1(regions.far())];
+    let last_steps = ["--operator standby", "--node a1"].map(|holder| rotate(dir, holder, FAR));
+    ["kill", "start"].iter().for_each(|it| _ = dir.succeed(&format!("lab {it} standby --dir .")));
+    regions.catch_up();
+    last_steps.iter().for_each(|words| _ = dir.succeed(words));
+    let near = policy(&dir.cluster());
+    assert_eq!(earlier.map(|it| near.is_revoked(it)), [true; 2]);
+    let valid = [of_standby(), of_a1(regions.far()), of_a1(dir.cluster())];
+    assert_eq!(valid.map(|it| near.is_revoked(it)), [false; 3]);
+    regions.pay(NEAR, 1);
+    regions.catch_up();
+    dir.succeed(&format!("standby status {FAR}"));
+
+    // This rotation is never finished.
+    let unrevoked = of_standby();
+    rotate(dir, "--operator standby", FAR);
+    dir.succeed("lab wipe all --dir .");
+    dir.succeed(PROMOTE);
+    regions.assert_promoted_with("99");
+    let far = policy(&regions.far());
+    assert!(
+        far.is_revoked(unrevoked)
+            && far.is_revoked(serial(&dir.path().join("standby/operator/standby.pem")))
+    );
+}
+
+/// `standby remove` advises that revocation.
+#[test]
+fn a_standbys_rotated_certificate_is_accepted_although_an_earlier_standby_was_revoked_by_name() {
+    let dir = three_banks();
+    dir.succeed(&format!("certs issue --operator standby --role backup {NEAR}"));
+    dir.succeed(&format!("certs revoke --operator standby {NEAR}"));
+    dir.succeed("lab up --dir . --standby");
+    rotate(&dir, "--operator standby", FAR);
+    let standby = dir.lab().standby().unwrap().cluster().unwrap();
+    let ledger = standby.followed(&standby.follows.as_ref().unwrap().ledger);
+    let (status, answer) = https_once(&ledger, Caller::Operator, "a1", "GET /livez", "").unwrap();
+    assert_eq!(status, 200, "{answer}");
+}
+
+#[test]
+fn a_certificate_that_a_promoted_ledger_would_refuse_is_named_beforehand() {
+    let regions = Regions::new();
+    let dir = &regions.0;
+    let status = || dir.spawn(&format!("standby status {FAR}")).finish();
+    let await_lockout = |words: &str| {
+        until(|| matches!(status(), (Some(1), it) if it["lockouts"].to_string().contains(words)))
+    };
+    let copy = |from: &Path, to: &Path| _ = fs::copy(from, to).unwrap();
+    assert_eq!(status().1["lockouts"], json!([]));
+
+    let last_step = rotate(dir, "--operator operator", NEAR);
+    dir.succeed(&format!("{last_step} --force"));
+    await_lockout("this host's operator certificate is revoked");
+    let (near, far) = (dir.cluster().operator, regions.far().operator);
+    let renew =
+        || [(&near.cert, &far.cert), (&near.key, &far.key)].map(|(from, to)| copy(from, to));
+    renew();
+    assert_eq!(status().1["lockouts"], json!([]));
+
+    dir.succeed(&format!("certs revoke --node witness {FAR}"));
+    await_lockout("the certificate of witness is revoked");
+    rotate(dir, "--node witness", FAR);
+    assert_eq!(status().1["lockouts"], json!([]));
+
+    dir.succeed(&format!("certs authority add {NEAR}"));
+    dir.succeed(&format!("certs authority switch --force {NEAR}"));
+    rotate(dir, "--operator operator", NEAR);
+    renew();
+    dir.succeed("lab wipe all --dir .");
+    let foreseen = dir.succeed(&PROMOTE.replace("--yes", "--dry-run"));
+    assert!(foreseen["lockouts"][0].as_str().unwrap().contains("which the ca.pem of a1 lacks"));
+}
+
 /// Each is a command, and is safe to repeat.
 fn restrictions() -> [String; 8] {
     [

@@ -34,6 +34,8 @@ const BACKDATING: Duration = Duration::days(1);
 pub(crate) struct Authority {
     issuer: Issuer<'static, KeyPair>,
     pub generations: Generations,
+    /// Those of members and operators. They differ for a standby, whose callers must be valid in its ledger too.
+    callers_generations: Generations,
     /// Those of the operators' certificates that it issues.
     pub roles: Roles,
 }
@@ -53,8 +55,8 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
 impl Authority {
     pub fn generate(cluster: Uuid) -> Result<(Self, Issued), Error> {
         let (issuer, issued) = new_root(format!("Meridian cluster {cluster}"), [])?;
-        let generations = Generations::new(cluster, []);
-        Ok((Self { issuer, generations, roles: Roles::all() }, issued))
+        let [generations, callers_generations] = [(); 2].map(|()| Generations::new(cluster, []));
+        Ok((Self { issuer, generations, callers_generations, roles: Roles::all() }, issued))
     }
 
     /// Makes a further root of the same authority.
@@ -74,6 +76,7 @@ impl Authority {
         Ok(Self {
             issuer: Issuer::from_ca_cert_der(&root.certificate, key).of_file("use", ca)?,
             generations: cluster.generations([])?,
+            callers_generations: cluster.serving_ledger().generations([])?,
             roles: Roles::all(),
         })
     }
@@ -132,7 +135,8 @@ impl Authority {
         if matches!(identity, Identity::Operator(_)) && !self.roles.are_all() {
             params.distinguished_name.push(DnType::OrganizationalUnitName, self.roles.to_string());
         }
-        let serial = Serial::new(identity, self.generations.of(identity));
+        let generations = if is_node { &self.generations } else { &self.callers_generations };
+        let serial = Serial::new(identity, generations.of(identity));
         params.serial_number = Some(serial.0.to_be_bytes().to_vec().into());
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;

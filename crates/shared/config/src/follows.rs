@@ -80,6 +80,13 @@ impl Cluster {
         }
     }
 
+    /// The ledger that enforces revocations today, for calls as this host's operator. For a standby that is the one that
+    /// it follows. It must not be saved.
+    pub fn serving_ledger(&self) -> Self {
+        let ledger = self.follows.as_ref().map_or(self.clone(), |it| self.followed(&it.ledger));
+        Self { acting_operator: self.acting_operator.clone(), ..ledger }
+    }
+
     /// Makes a standby's file that of the ledger `id`, and does not save it. It changes no other file.
     pub fn promote(&mut self, id: Uuid, predecessor: Predecessor, lost_ledger: Option<Uuid>) {
         if self.follows.take().is_some() {

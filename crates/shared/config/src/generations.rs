@@ -74,6 +74,11 @@ impl Generations {
         serial.is_of(identity) && serial.generation() > self.of(identity) + 2 * GENERATIONS_PER_MS
     }
 
+    /// Whether the certificate was issued for an earlier ledger.
+    pub fn begin_after(&self, serial: Serial) -> bool {
+        serial.generation() < self.first
+    }
+
     pub fn ranges(&self) -> impl Iterator<Item = Serial> {
         self.known.iter().copied().filter(|it| it.is_range())
     }

@@ -12,12 +12,14 @@
 //! | `reports` | What it tells the ledger, and learns of its policy and its machines |
 //! | `step` | What a command does on one machine |
 //! | `promotion` | The order of those steps that makes the standby a ledger |
+//! | `certificates` | Whom a promotion would shut out |
 //! | `export` | The order that gives its newest cut to a recovery of the ledger |
 //!
 //! Invariant: a machine reports a cut only once that and all its records are fsynced, and never changes
 //! a record before a cut that it has stored. So whatever goes wrong, it stops at a cut that can be promoted.
 
 mod books;
+mod certificates;
 mod export;
 mod files;
 mod follow;

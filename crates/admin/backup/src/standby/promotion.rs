@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use client::Endpoint;
-use config::{Amendment, Certificate, Cluster, Loss, Policy, Predecessor, Stamp};
+use config::{Amendment, Certificate, Cluster, Identity, Loss, Policy, Predecessor, Stamp};
 use ledger::{ArchiveOffset, Epoch, Note};
 use serde::{Deserialize, Serialize};
 use service::{Caller, StandbyPosition, StandbyStop};
@@ -77,7 +77,7 @@ pub struct Candidate {
 
 /// The machines of a standby that a command reaches, as they were after its last step on each.
 pub struct Machines<'a> {
-    cluster: &'a Cluster,
+    pub(super) cluster: &'a Cluster,
     pub(super) perform: &'a (dyn Fn(&str, &Step) -> Result<Found> + Sync),
     pub found: BTreeMap<String, Found>,
     /// The machines whose data a step has shown to be of no use.
@@ -339,7 +339,11 @@ impl<'a> Machines<'a> {
         let mut policy = policy.for_successor();
         self.cluster.repeat_revocations(&mut policy, stamp)?;
         let own = Certificate::load(&self.follows()?.credentials.cert)?.serial;
-        let revoke = range_of_former_nodes(self.cluster)?.into_iter().chain([own]).collect();
+        // The operator `standby` may copy the whole ledger, and any admin host may have issued it a certificate.
+        let standby = Identity::Operator(service::standby_operator());
+        let others = self.cluster.generations(policy.ranges())?.all_of(&standby);
+        let revoke =
+            range_of_former_nodes(self.cluster)?.into_iter().chain([own, others]).collect();
         policy.amend(Amendment { revoke, ..Amendment::default() }, stamp);
         Ok(Plan {
             standby: self.cluster.id,

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use config::{Cluster, Node, Policy, PolicyFile, Site};
+use config::{Certificate, Cluster, Node, Policy, PolicyFile, RootName, Site};
 use ledger::{AfterLoss, ArchiveOffset, BackupCut, MirrorImage, Partition};
 use serde::{Deserialize, Serialize};
 use server::Service;
@@ -81,6 +81,9 @@ pub struct Found {
     pub halt: Option<Halt>,
     /// Why its data cannot be used.
     pub damage: Option<String>,
+    /// Its node's certificate or why that cannot be read, and the roots that the node would trust.
+    pub(super) certificate: Option<Result<Certificate, String>>,
+    pub(super) roots: Vec<RootName>,
     pub(super) followed: Option<Followed>,
     pub(super) policy: Option<Policy>,
     pub(super) prepared: Option<Prepared>,
@@ -118,7 +121,7 @@ pub struct Host<'a> {
 
 impl Host<'_> {
     pub fn perform(&self, step: &Step) -> Result<Found> {
-        let found = self.as_owner(|| self.describe())?;
+        let found = self.inspect()?;
         if !found.is_converted && !matches!(step, Step::Inspect | Step::Follow | Step::Start) {
             self.service.stop()?;
         }
@@ -157,8 +160,15 @@ impl Host<'_> {
                 damage = self.as_owner(|| self.prepare(plan, extension.as_ref()))?;
             }
         }
-        let found = self.as_owner(|| self.describe())?;
+        let found = self.inspect()?;
         Ok(Found { extension, exported, damage: damage.or(found.damage.clone()), ..found })
+    }
+
+    fn inspect(&self) -> Result<Found> {
+        let certificate = Some(Certificate::load(&self.node.cert).map_err(|it| it.to_string()));
+        let roots = self.cluster.roots()?;
+        let found = self.as_owner(|| self.describe())?;
+        Ok(Found { certificate, roots: roots.names(), ..found })
     }
 
     fn as_owner<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
@@ -197,9 +207,8 @@ impl Host<'_> {
             followed: load(self.data, &mut damage),
             policy: load(self.data, &mut damage),
             prepared,
-            extension: None,
-            exported: Vec::new(),
             damage,
+            ..Found::default()
         })
     }
 

@@ -54,7 +54,7 @@ pub fn issue(
     if !relays.is_empty() {
         return issue_to_relays(&cluster, &relays, days, is_rotation);
     }
-    let survey = match block_on(CertificateSurvey::quick(&cluster))? {
+    let survey = match block_on(CertificateSurvey::quick(&cluster.serving_ledger()))? {
         Err(stale @ config::Error::LedgerChanged(_)) => return Err(stale.into()),
         // The authority's key may be on a host that has no operator's key, or no network.
         survey => survey.unwrap_or_default(),
@@ -134,6 +134,10 @@ pub fn issue(
         if is_rotation {
             json[kind][&name]["serial"] = json!(newest_of(&cluster, holder)?.serial);
         }
+    }
+    let has_standby = cluster.standby.is_some_and(|it| it.of == cluster.id);
+    if has_standby && holders.iter().any(|it| matches!(it, Identity::Operator(_))) {
+        text += "Copy each operator's two files to operator/ at the standby's admin host too, for use after a promotion.\n";
     }
     if is_rotation {
         text += &last_step_of_rotation(&cluster, &holders)?;

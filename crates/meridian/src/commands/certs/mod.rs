@@ -86,7 +86,7 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Action::Issue(args) => issue(args, false),
         Action::Rotate(args) => issue(args, true),
         Action::Revoke(args) => revoke(args),
-        Action::List(cluster) => list(&cluster.load()?),
+        Action::List(cluster) => list(&cluster.load()?.serving_ledger()),
         Action::Authority(args) => authority::run(args),
     }
 }

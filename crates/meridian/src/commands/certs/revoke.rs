@@ -59,9 +59,10 @@ pub struct Revoking {
 pub fn revoke(
     Revoking { holders, mut serials, superseded, keep, force, patience, cluster }: Revoking,
 ) -> Result<Report> {
-    let (cluster, holders) = (cluster.load_for(service::Role::Cluster)?, holders.identities());
+    let (own, holders) = (cluster.load_for(service::Role::Cluster)?, holders.identities());
+    let cluster = own.serving_ledger();
     ensure!(!serials.iter().any(|it| it.is_range()), "no certificate has that serial number");
-    let kept = if superseded { kept(&cluster, &holders, &keep)? } else { Vec::new() };
+    let kept = if superseded { kept(&own, &holders, &keep)? } else { Vec::new() };
     let survey = if kept.iter().any(|it| it.identity.caller().is_some()) {
         block_on(CertificateSurvey::of_all(&cluster))??
     } else {
@@ -71,8 +72,16 @@ pub fn revoke(
     let policy = answers.merged(&cluster);
     let generations = cluster.generations(policy.iter().flat_map(|it| it.ranges()))?;
     let (issued, mut notes) = (cluster.issued()?, String::new());
-    for holder in &holders {
-        let kept = kept.iter().find(|it| it.identity == *holder).map(|it| it.serial);
+    let is_of_standby =
+        |holder: &&Identity| own.follows.is_some() && matches!(holder, Identity::Node(_));
+    let (of_standby, holders): (Vec<_>, Vec<_>) = holders.iter().partition(is_of_standby);
+    let kept_by =
+        |holder: &Identity| kept.iter().find(|it| it.identity == *holder).map(|it| it.serial);
+    for holder in of_standby {
+        serials.extend(of_standbys_node(&own, holder, kept_by(holder))?);
+    }
+    for &holder in &holders {
+        let kept = kept_by(holder);
         // The range also covers what other admin hosts have issued, and no node has seen.
         let range = kept.map_or_else(|| generations.all_of(holder), |it| generations.all_but(it));
         // The oldest serial numbers are random, so no range covers them.
@@ -124,6 +133,23 @@ pub fn revoke(
     }
     let text = format!("Revoked {}.{notes}\n{}", revoked.join(", "), outcome.text);
     Ok(Report::new(&outcome.json, text).answer(outcome.has_succeeded))
+}
+
+/// The certificates that this host has issued to a standby's node, other than `kept`. The ledger has a node of the same
+/// name and of an earlier generation, which a range would shut out.
+fn of_standbys_node(
+    standby: &Cluster,
+    node: &Identity,
+    kept: Option<Serial>,
+) -> Result<Vec<Serial>> {
+    let (generations, mut issued) = (standby.generations([])?, standby.issued()?);
+    issued.retain(|it| it.identity == *node && !generations.begin_after(it.serial));
+    let serials = Vec::from_iter(issued.iter().map(|it| it.serial).filter(|&it| Some(it) != kept));
+    ensure!(
+        !serials.is_empty(),
+        "this host knows no certificate of the standby's {node} to revoke"
+    );
+    Ok(serials)
 }
 
 fn check_is_valid(policy: &Policy, holder: &Identity, kept: Serial) -> Result<()> {

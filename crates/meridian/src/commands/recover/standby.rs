@@ -56,7 +56,7 @@ impl<'a> Standby<'a> {
     fn machines(&mut self) -> Result<&mut Machines<'a>> {
         if self.machines.is_none() {
             let mut found = BTreeMap::new();
-            for (name, inspected) in self.access.inspect_data_machines() {
+            for (name, inspected) in self.access.inspect(self.access.cluster.data_nodes()) {
                 match inspected {
                     Ok(inspected) => _ = found.insert(name.to_owned(), inspected),
                     Err(error) => remark(format_args!(

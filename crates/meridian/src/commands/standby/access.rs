@@ -6,7 +6,7 @@ use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
 use backup::standby::{Found, Host, Step};
-use config::Cluster;
+use config::{Cluster, Node};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -67,11 +67,13 @@ impl Access {
     }
 
     /// Asks them all at once, whichever fails.
-    pub fn inspect_data_machines(&self) -> Vec<(&str, Result<Found>)> {
+    pub fn inspect<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a Node>,
+    ) -> Vec<(&'a str, Result<Found>)> {
         thread::scope(|scope| {
             let inspect = |name| (name, scope.spawn(move || self.perform(name, &Step::Inspect)));
-            let threads =
-                Vec::from_iter(self.cluster.data_nodes().map(|node| inspect(&*node.name)));
+            let threads = Vec::from_iter(nodes.map(|node| inspect(&*node.name)));
             let joined = threads.into_iter();
             joined.map(|(name, it)| (name, it.join().expect("a step does not panic"))).collect()
         })

@@ -68,6 +68,8 @@ pub fn run(args: Args) -> Result<Report> {
             "cannot use every machine of the standby; name those that are lost with --without",
         )
     })?;
+    let lockouts = if cluster.follows.is_some() { machines.lockouts()? } else { Vec::new() };
+    lockouts.iter().for_each(|lockout| remark(format!("warning: {lockout}")));
     let progress = |what: &str| remark(what);
     let stamp = || super::now(args.access.cluster.operator());
     let plan = match machines.fixed_plan() {
@@ -102,7 +104,7 @@ pub fn run(args: Args) -> Result<Report> {
             let shown = machines.candidate().context("restore a backup instead")?;
             let consequences = consequences(&machines, &shown)?;
             if args.dry_run {
-                let json = json!({ "dry_run": true, "cut_time": time_text(shown.position.time), "loss": shown.loss });
+                let json = json!({ "dry_run": true, "cut_time": time_text(shown.position.time), "loss": shown.loss, "lockouts": lockouts });
                 return Ok(Report::new(&json, consequences + "\nNothing has been changed."));
             } else if args.yes {
                 remark(consequences);

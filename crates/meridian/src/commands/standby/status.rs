@@ -2,7 +2,7 @@
 
 use super::time_text;
 use anyhow::Result;
-use backup::standby::Found;
+use backup::standby::{Found, Machines};
 use serde_json::json;
 use service::STANDBY_LAG_MAX_MS;
 
@@ -13,7 +13,8 @@ const AFTER_HELP: &str = "\
 Example:
   meridian standby status --cluster far/cluster.json --shell 'ssh {host} sudo'
 
-Exit status: 0 if a machine follows the ledger less than 5 s behind; 1 if none does.";
+Exit status: 0 if a machine follows the ledger less than 5 s behind, and a promotion would accept
+this host's and the machines' certificates; otherwise 1.";
 
 /// Show what each of a standby's machines has
 ///
@@ -28,7 +29,16 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Report> {
     let access = &args.access.open()?;
-    let machines = access.inspect_data_machines();
+    let mut machines = access.inspect(access.cluster.nodes.iter());
+    let found = machines
+        .iter()
+        .filter_map(|(name, it)| Some((name.to_string(), it.as_ref().ok()?.clone())));
+    let perform = |name: &str, step: &_| access.perform(name, step);
+    let lockouts = match access.cluster.follows {
+        Some(_) => Machines::of(&access.cluster, found.collect(), &perform).lockouts()?,
+        None => Vec::new(),
+    };
+    machines.retain(|(name, _)| access.cluster.data_nodes().any(|node| node.name == *name));
     let reached = machines.iter().filter_map(|(_, found)| found.as_ref().ok());
     let following = reached.filter(|found| state(found).0 == "following");
     let lag_ms = following.filter_map(|found| found.lag_ms).min();
@@ -58,9 +68,11 @@ pub fn run(args: Args) -> Result<Report> {
             "epoch": position.map(|position| position.epoch), "lag_ms": found.and_then(|found| found.lag_ms),
         }));
     }
+    text.extend(lockouts.iter().map(|lockout| format!("\nwarning: {lockout}")));
     let ledger = access.cluster.follows.as_ref().map(|follows| follows.ledger.id);
-    let json = json!({ "standby": access.cluster.standby_id(), "of": ledger, "lag_ms": lag_ms, "machines": rows });
-    Ok(Report::new(&json, text).answer(lag_ms.is_some_and(|lag_ms| lag_ms < STANDBY_LAG_MAX_MS)))
+    let json = json!({ "standby": access.cluster.standby_id(), "of": ledger, "lag_ms": lag_ms, "machines": rows, "lockouts": lockouts });
+    let is_current = lag_ms.is_some_and(|lag_ms| lag_ms < STANDBY_LAG_MAX_MS);
+    Ok(Report::new(&json, text).answer(is_current && lockouts.is_empty()))
 }
 
 /// One word, and the reason if there is one.
