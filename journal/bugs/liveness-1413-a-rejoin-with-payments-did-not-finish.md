@@ -23,4 +23,6 @@ That limit remains: if every bank is ten minutes behind at once, they need minut
 
 **Fix.** In a drill with feeds, the banks follow them from before the backlog, and answer its holds. The backlog is then sent at the run's own rate, so the default takes ten minutes. The wait is still 60 s. The times from a step to a feed count only the run's own holds.
 
+One run had a million payments behind, at 6,000 a second in two partitions, on a saturated machine. The site copied both and was back in 23 s. No promise was broken, no prompt hold expired, and all 140 feeds were read to the end. It missed the drill's 20 ms, with 757.
+
 **Test.** `payees_answer_holds_while_a_site_falls_behind_and_catches_up`. With its arguments, 1,948 holds expired before the fix, and 85 after it. Those are the ones that payees ignore on purpose.
