@@ -16,6 +16,7 @@ use service::{Call, Caller, Reply, RetryReason};
 use slab::Slab;
 use store::Store;
 
+use crate::batch_interval::BatchInterval;
 use crate::inbox::{GatewayWork, Inboxes, Work};
 use crate::peers::Peers;
 use crate::supersession::Superseded;
@@ -24,6 +25,7 @@ use crate::supersession::Superseded;
 pub(crate) struct Gateway {
     turns: Arc<Mutex<GatewayLoop>>,
     inboxes: Arc<Inboxes>,
+    interval: Arc<BatchInterval>,
 }
 
 struct GatewayLoop {
@@ -56,6 +58,7 @@ impl Gateway {
         store: Arc<Store>,
         standby: Arc<api::StandbyLink>,
         peers: Peers,
+        interval: Arc<BatchInterval>,
     ) -> Self {
         let inboxes = peers.0.inbox.clone();
         let turns = GatewayLoop {
@@ -73,14 +76,17 @@ impl Gateway {
             work: Vec::new(),
             effects: Vec::new(),
         };
-        Self { turns: Arc::new(turns.into()), inboxes }
+        Self { turns: Arc::new(turns.into()), inboxes, interval }
     }
 
     /// It has one turn each time that it is woken, so the connections get theirs in between.
     pub fn run(self) -> impl Future<Output = ()> {
         std::future::poll_fn(move |context| {
             self.inboxes.gateway.wake_when_pushed(context.waker());
-            self.turns.lock().expect("a panic ends the process").turn();
+            self.interval.forget_replies();
+            let mut turns = self.turns.lock().expect("a panic ends the process");
+            turns.turn();
+            self.interval.note_running_calls(turns.responders.len());
             Poll::Pending
         })
     }
@@ -91,16 +97,23 @@ impl Gateway {
         match is_worth_a_turn.then(|| self.turns.try_lock()) {
             Some(Ok(mut turns)) => {
                 self.inboxes.gateway.push_quietly(GatewayWork::Batch(batch));
-                turns.turn()
+                if turns.turn() {
+                    self.interval.note_running_calls(turns.responders.len());
+                    self.interval.note_replies();
+                }
             }
-            _ if batch.is_urgent() => self.inboxes.gateway.push(GatewayWork::Batch(batch)),
+            _ if batch.is_urgent() => {
+                self.inboxes.gateway.push(GatewayWork::Batch(batch));
+                self.interval.note_replies();
+            }
             _ => self.inboxes.gateway.push_quietly(GatewayWork::Batch(batch)),
         }
     }
 }
 
 impl GatewayLoop {
-    fn turn(&mut self) {
+    /// Returns whether it has given the connections anything to send.
+    fn turn(&mut self) -> bool {
         let mut work = std::mem::take(&mut self.work);
         self.inboxes.gateway.take(&mut work);
         let now = self.started.elapsed();
@@ -126,11 +139,13 @@ impl GatewayLoop {
             Some(it) => self.inboxes.execution.push_quietly(Work::FromGateway(it)),
             None => {}
         }
+        let has_replied = !self.effects.is_empty();
         self.carry_out();
         self.publish_full_queues();
         if self.stage.is_unfinished() {
             self.inboxes.gateway.wake();
         }
+        has_replied
     }
 
     fn take_calls(
