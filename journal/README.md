@@ -188,6 +188,7 @@ These ten decisions explain the system, and are best read in this order.
 - [292 Huge pages, and smaller savings in execution](decisions/292-huge-pages.md)
 - [312 What held twelve machines back](decisions/312-what-held-twelve-machines-back.md)
 - [1530 Confirmed payments need CPU to spare for the surge](decisions/1530-leave-cpu-for-the-surge.md)
+- [1700 Execution's turns stay as long as they are](decisions/1700-executions-turns-stay-long.md)
 
 ### Overload and fairness
 
@@ -463,6 +464,7 @@ These patches are not part of the product.
 - [A thread that touches free memory before the node needs it](experiments/warm-memory/README.md)
 - [Other ways to pace a node](experiments/pacing/README.md)
 - [A series of benchmarks and drills](experiments/series/README.md)
+- [Shorter turns of execution](experiments/short-turns/README.md)
 - [Two changes for confirmed payments whose gain is not shown](experiments/confirmed-payments/README.md)
 - [Execution at 250,000 a second](experiments/execution-at-speed/README.md)
 - [Timing the front](experiments/front/README.md)

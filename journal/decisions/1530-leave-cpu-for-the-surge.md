@@ -70,4 +70,4 @@ Any other return is declined there, and takes the old steps. In 1203 a return to
 
 ## What is left
 
-A command waits for the end of execution's turn twice, on its gateway's node and on the leader. That was the longest phase for 42% of the slowest steps. To avoid it, the leader's queue would have to move to replication's stage, and the offers' checks off execution's thread.
+A command waits for the end of execution's turn twice, on its gateway's node and on the leader. That was the longest phase for 42% of the slowest steps. To avoid it, the leader's queue would have to move to replication's stage, and the offers' checks off execution's thread. [1700](1700-executions-turns-stay-long.md) found that shorter turns only move that wait.
