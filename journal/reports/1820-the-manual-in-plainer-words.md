@@ -7,13 +7,13 @@ A model rewrote the README and the manual, after a review had found sentences th
 | Pages | Before | After |
 |---|---|---|
 | README.md | 3,069 | 1,003 |
-| Known issues, and the lab guide (both from the README) | 0 | 2,718 |
-| CHANGELOG.md | 8,011 | 4,073 |
+| Known issues, and the lab guide (both from the README) | 0 | 2,598 |
+| CHANGELOG.md | 8,011 | 4,295 |
 | ARCHITECTURE.md | 4,140 | 2,912 |
-| Members' pages | 15,131 | 16,143 |
-| Operators' pages | 22,310 | 22,898 |
+| Members' pages | 15,131 | 16,213 |
+| Operators' pages | 22,310 | 23,034 |
 | Design pages | 13,658 | 13,617 |
-| All | 66,319 | 63,364 |
+| All | 66,319 | 63,672 |
 
 **We had expected to shorten every page, and that was a wrong guess.** Most hard sentences were hard because they were compressed, so making them plain made them longer.
 The savings came from the README, the changelog's list of old fixes, and the invariants that retold the design pages. The known issues grew, because each now has a remedy.
