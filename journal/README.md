@@ -189,6 +189,7 @@ These ten decisions explain the system, and are best read in this order.
 - [312 What held twelve machines back](decisions/312-what-held-twelve-machines-back.md)
 - [1530 Confirmed payments need CPU to spare for the surge](decisions/1530-leave-cpu-for-the-surge.md)
 - [1700 Execution's turns stay as long as they are](decisions/1700-executions-turns-stay-long.md)
+- [1720 The API reads calls less often while many are running, and replies wake it](decisions/1720-the-api-reads-calls-less-often.md)
 
 ### Overload and fairness
 

@@ -1,6 +1,6 @@
 # 190 Pacing epochs and wake-ups
 
-**Status:** In the product, with 32 commands in place of eight since [1551](1551-fewer-epochs-at-the-contracts-rate.md). The variables that chose each design are [a patch](../experiments/pacing/README.md).
+**Status:** In the product, with 32 commands in place of eight since [1551](1551-fewer-epochs-at-the-contracts-rate.md), and a longer sleep of the API since [1720](1720-the-api-reads-calls-less-often.md). The variables that chose each design are [a patch](../experiments/pacing/README.md).
 
 ## The problem
 
