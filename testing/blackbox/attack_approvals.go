@@ -27,9 +27,11 @@ func roleFor(request string) string {
 	switch {
 	case isUnder("backup"):
 		return "backup"
+	case isUnder("standby"):
+		return "the standby's own certificate"
 	case method == "GET":
 		return ""
-	case slices.ContainsFunc([]string{"policy", "machines", "upgrade", "verification"}, isUnder):
+	case slices.ContainsFunc([]string{"policy", "machines", "upgrade", "verification", "vouch"}, isUnder):
 		return "cluster"
 	}
 	return "treasury"

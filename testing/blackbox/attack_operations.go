@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -68,13 +69,20 @@ func (a *Attacker) idleFeed() {
 	a.ok(empty >= 8, empty, "empty pages in", time.Since(since))
 }
 
-// searchForSecrets makes a payment whose account and amount cannot appear anywhere by chance. The same search must find
-// both on a data node's disk.
+// searchForSecrets makes payments whose account and amount cannot appear anywhere by chance: one while both sites serve,
+// and a batch whose entries the witness stores for a lone site. The same search must find both numbers on a data node's
+// disk. A log is masked, so they show only once the batch has filled a block of the archive.
 func (a *Attacker) searchForSecrets() {
 	const account, amount = 0x5ec2e7_a11c0de1, 0x3ca5_4b0b_cafe
 	terms := `{"account":"%d","member":7,"opening_balance":"%d","overdraft_limit":"0"}`
 	a.expect(operator, "a1", fmt.Sprintf(`POST /v1/accounts {"accounts":[`+terms+`,`+terms+`]}`, account, amount, account+1, 0), 200)
 	a.expect(7, "a1", a.pay(account, account+1, amount), 200, "outcome=settled")
+	a.serveAlone("a")
+	var batch []string
+	for n := range uint64(batchMax) {
+		batch = append(batch, transferJSON(a.ids.newID(), account+(n+1)%2, account+n%2, amount))
+	}
+	a.demand(a.as(7), `POST /v1/transfers/batch {"ordered":true,"transfers":[`+strings.Join(batch, ",")+"]}", 200, nil)
 	time.Sleep(time.Second)
 	a.do("pause", "all")
 	disks := map[string][]byte{}
@@ -85,6 +93,8 @@ func (a *Attacker) searchForSecrets() {
 		}
 	}
 	a.do("resume", "all")
+	a.do("heal")
+	a.leader()
 	client := http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{TLSClientConfig: a.as(8), DisableKeepAlives: true}}
 	for _, secret := range []uint64{account, amount} {
 		a.ok(mentions(disks["a1"], secret), secret, "is not found on a data node's disk, so this search proves nothing")
@@ -99,13 +109,14 @@ func (a *Attacker) searchForSecrets() {
 	}
 }
 
-// mentions looks for a number in decimal, in either order of bytes, and as a varint.
+// mentions looks for a number in decimal, in either order of bytes, and as a varint with or without a sign.
 func mentions(content []byte, number uint64) bool {
 	forms := [][]byte{
 		fmt.Append(nil, number),
 		bytes.TrimRight(binary.LittleEndian.AppendUint64(nil, number), "\x00"),
 		bytes.TrimLeft(binary.BigEndian.AppendUint64(nil, number), "\x00"),
 		binary.AppendUvarint(nil, number),
+		binary.AppendVarint(nil, int64(number)),
 	}
 	return slices.ContainsFunc(forms, func(form []byte) bool { return bytes.Contains(content, form) })
 }

@@ -12,6 +12,8 @@ var requestsOfMember7 = []string{
 	"GET /v1/members/7/feed",
 	"GET /v1/members/7/position",
 	"GET /v1/members/7/declines",
+	"GET /v1/members/7/holds",
+	"POST /v1/members/7/blocks/confirm {}",
 	"GET /v1/members/7/accounts",
 	`POST /v1/members/7/accounts {"account":"14"}`,
 	"POST /v1/members/7/accounts/12/block {}",
