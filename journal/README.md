@@ -930,7 +930,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [promises-945](bugs/promises-945-a-script-did-not-wait-for-a-checkpoint.md) | A script did not wait for the checkpoints that it needs | Fixed |
 | [promises-946](bugs/promises-946-the-plants-failed-behind-a-link.md) | The planted bugs could not run if `target` was a symbolic link | Fixed |
 | [promises-780](bugs/promises-780-a-slow-bench-passed.md) | `meridian bench` passed however slow its transfers were | Fixed |
-| [promises-1181](bugs/promises-1181-four-plants-escape-their-scripts.md) | Four planted bugs escape their scripts | Open |
+| [promises-1181](bugs/promises-1181-four-plants-escape-their-scripts.md) | Four planted bugs escape their scripts | Fixed |
 | [promises-1412](bugs/promises-1412-two-tests-relied-on-luck.md) | Two fault tests relied on luck to reach their situation | Fixed |
 | [promises-1410](bugs/promises-1410-a-drill-took-a-resent-confirmation-for-no-pause.md) | A drill took a resent confirmation for the lack of a pause | Fixed |
 | [promises-1451](bugs/promises-1451-a-scenario-never-lifted-its-block.md) | The Go checker's payments never lifted their block | Fixed |

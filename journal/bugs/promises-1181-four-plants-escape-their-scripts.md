@@ -1,6 +1,6 @@
 # promises-1181: Four planted bugs escape their scripts
 
-**Status:** Open. It is a gap in the tests, and no wrong answer is known.
+**Status:** Fixed for these four, and for three more that were then found. Not every plant has been run since. It was a gap in the tests, and gave no wrong answer.
 
 **Found by:** A model that reread the changed tests ([1180](../reports/1180-a-second-reading-of-tests-promises-and-limits.md)).
 
@@ -16,8 +16,21 @@
 
 `emptied_witness_has_rejoined_without_a_position_when_two_voters_lose_their_disks` also fails at seed 7 without its plant. The ledger waits as it should, but the status is not the one that the script expects.
 
-## The likely cause
-In all four a site serves alone. It now [commits only with the witness](../decisions/1021-a-lone-site-commits-only-with-the-witness.md), which probably makes up for each bug. That was not tried, and the plants were not run on the earlier release.
+## Cause
+In all four a site serves alone. It now [commits only with the witness](../decisions/1021-a-lone-site-commits-only-with-the-witness.md), which makes up for each bug.
 
-## What would fix it
-Run each script with `--unwitnessed` for its plant, as `bare` does for the wide quorums. If a plant can do no harm even then, delete it together with the defence that it attacks. Then run all the plants.
+## Fix
+A plant can be `unwitnessed`, and its script then runs without that rule, as `bare` does for the wide quorums. No plant was dropped, because the defences behind the rule are still there.
+Running more plants showed three more escapes.
+
+| Plant | Change | Runs of 20 that now catch it |
+|---|---|---|
+| `spare_stands_in_for_a_live_voter` | `unwitnessed` | 20 |
+| `call_joins_a_round_that_has_had_its_ping` | `unwitnessed` | 20 |
+| `new_leader_does_not_wait_for_the_witness` | `unwitnessed` | 20 |
+| `census_leaves_one_voter_out` | `unwitnessed` was not enough, since the witness's position still kept the voter waiting. In that mode the script now keeps the entry from the witness too | 13 |
+| `claims_of_data_nodes_are_not_passed_on` | `unwitnessed` | 20 |
+| `grant_is_released_when_one_group_has_closed_it` | `link_is_cut` had caught it by chance. It now names `grant_is_held_until_its_closing_reaches_the_other_site` | 18 |
+| `changes_of_voters_overlap` | It no longer makes a replica panic, and 40 random runs missed it. The new script `leader_logs_one_change_of_voters_at_a_time` checks the rule itself, and shows no lost transfer | 20 |
+
+`emptied_witness_has_rejoined_without_a_position_when_two_voters_lose_their_disks` passed seeds 0 to 19 without a change. Its failure was not explained, and later changes have redrawn its runs.
