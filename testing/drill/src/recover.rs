@@ -7,7 +7,7 @@
 use std::fmt::{self, Display, Formatter};
 use std::process::Stdio;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use checker::Answer;
@@ -94,6 +94,12 @@ pub struct Recovery {
     pub refused_by_old_machines: usize,
 }
 
+struct Damage {
+    lost: Target,
+    /// The standby has every answer from before this second, if the disaster needs one.
+    kept_before: Option<u64>,
+}
+
 pub(crate) fn run(mut testbed: Testbed, only: Option<Disaster>) -> Result<Figures> {
     ensure!(
         testbed.settings.owns_lab,
@@ -140,7 +146,7 @@ fn script(run: &mut Run, disasters: &[Disaster], recoveries: &mut Vec<Recovery>)
     for &disaster in disasters {
         run.wait(pause);
         let old = run.testbed.cluster.clone();
-        let lost = inject(run, disaster, pause)?;
+        let Damage { lost, kept_before } = inject(run, disaster, pause)?;
         recoveries.push(recover(run, disaster, lost)?);
         let recovery = recoveries.last_mut().expect("it has just been added");
         match disaster {
@@ -150,7 +156,15 @@ fn script(run: &mut Run, disasters: &[Disaster], recoveries: &mut Vec<Recovery>)
             Disaster::LostHolder => {
                 ensure!(recovery.transfers_lost > 0, "the disaster lost no transfer")
             }
-            Disaster::Evicted | Disaster::SiteAndWitness => {}
+            Disaster::SiteAndWitness => {
+                let loss = run.testbed.cluster.predecessor.map(|it| it.loss);
+                ensure!(
+                    matches!(loss, Some(Loss::Since(time)) if Some(time) >= kept_before),
+                    "the command gave up more than the standby lacked: {}",
+                    recovery.verdict
+                )
+            }
+            Disaster::Evicted => {}
         }
 
         run.heal_all(format!("started {lost} with the old disks"))?;
@@ -171,9 +185,9 @@ fn script(run: &mut Run, disasters: &[Disaster], recoveries: &mut Vec<Recovery>)
     run.follow_feeds()
 }
 
-/// Causes the disaster. Returns the lost machines, once every survivor reports that it cannot
-/// serve.
-fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> {
+/// Causes the disaster. Returns once every survivor reports that it cannot serve.
+fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Damage> {
+    let mut kept_before = None;
     let (lab, lost): (_, Target) = (run.lab()?, "a".parse()?);
     let survivors: Vec<_> =
         lab.roster()?.all().filter(|&machine| !lost.includes(machine)).collect();
@@ -188,17 +202,21 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> 
         match disaster {
             Disaster::Evicted => run_command(run, &["evict", "b"]).map(drop)?,
             Disaster::LoneSite => run.kill(Target::SiteB)?,
-            _ => run.cut(Link::BETWEEN_SITES)?,
-        }
-        if disaster == Disaster::SiteAndWitness {
-            // Site B would otherwise keep up through the witness, and have more than the standby.
-            run.cut(B_TO_WITNESS)?;
+            _ => {
+                // Site B could otherwise win the grant, if site A stalls just then.
+                run.cut(B_TO_WITNESS)?;
+                run.cut(Link::BETWEEN_SITES)?;
+            }
         }
         let serves_alone =
             |it: &Status| it.mode == Mode::Degraded && it.grant.as_deref() == Some("a");
         await_status(run, "site A serving alone", serves_alone)?;
         if disaster == Disaster::SiteAndWitness {
+            // Site B stays cut off, or it would keep up through the witness, and have more than the standby.
+            kept_before = Some(UNIX_EPOCH.elapsed()?.as_secs());
             lab.await_standby()?;
+        } else if disaster == Disaster::LostHolder {
+            lab.heal(B_TO_WITNESS)?;
         }
         run.wait(pause);
         run.kill(lost)?;
@@ -219,7 +237,7 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> 
     };
     wait_for(run, "the survivors to say that they cannot serve", is_waiting)?;
     run.wait(DETECTION_TIME);
-    Ok(lost)
+    Ok(Damage { lost, kept_before })
 }
 
 /// Runs the command, and then does what it tells the members to do.

@@ -14,18 +14,9 @@ use store::offline;
 use crate::harness::{TestDir, until};
 use crate::monitoring::get;
 use crate::recovery::{
-    SITE_A, ask, await_a_wait_for, await_site_a_serving_alone, balance, give_no_final_answer, lab,
-    pay, rejoin, start_lab, was_settled,
+    SITE_A, ask, await_a_wait_for, await_site_a_serving_alone, balance, cut_the_link,
+    give_no_final_answer, lab, never_evict, pay, rejoin, start_lab, was_settled,
 };
-
-/// Cuts the link so that site A gets the grant. The witness may otherwise take the cut's first moments for a
-/// slow link, and evict the busier site.
-fn cut_the_link(dir: &TestDir) {
-    dir.succeed("evict --over-ms 0 --cluster lab.json");
-    until(|| ask(dir, "audit").to_string().contains("evict"));
-    lab(dir, &["cut a:b"]);
-    await_site_a_serving_alone(dir);
-}
 
 /// A site that is killed at once may lack the last commits, which the test would then lose with the other.
 fn lose_site_b(dir: &TestDir) {
@@ -44,6 +35,7 @@ fn a_holder_that_is_cut_off_from_the_witness_too_answers_nothing_and_later_follo
 {
     let dir = start_lab(2);
     let cluster = dir.cluster();
+    never_evict(&dir);
     cut_the_link(&dir);
     await_protection(&dir, "automatic_handover", json!(true));
     assert!(!was_settled(&dir, 1));
@@ -123,6 +115,7 @@ fn a_recovery_that_finds_the_witnesss_entries_damaged_asks_again_before_it_loses
 #[test]
 fn a_witness_whose_disk_is_full_stores_positions_and_the_status_says_what_that_risks() {
     let dir = start_lab(2);
+    never_evict(&dir);
     cut_the_link(&dir);
     await_protection(&dir, "protected", json!(true));
     assert_ne!(ask(&dir, "status")["protection"]["room_bytes"], 0);

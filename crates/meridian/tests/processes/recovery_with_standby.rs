@@ -9,14 +9,13 @@ use service::Caller;
 use crate::harness::{TestDir, https_once, until};
 use crate::old_history::{fill_a_segment, first_segment, old_answers};
 use crate::recovery::{
-    ask, await_site_a_serving_alone, balance, contents, give_no_final_answer, lab, rejoin,
-    start_lab, start_lab_to_cut, was_settled,
+    SITE_A, ask, await_site_a_serving_alone, balance, contents, cut_the_link, give_no_final_answer,
+    lab, rejoin, start_lab, start_lab_to_cut, was_settled,
 };
 use crate::standby::damage_archives;
 
 const RECOVER: &str = "recover --lost a --stopped a --yes --accept-loss --keep-unanswered --timeout 60 --cluster lab.json";
 const WITH_STANDBY: &str = "--standby standby/lab.json";
-const SITE_A: [&str; 3] = ["a1", "a2", "a3"];
 
 fn far(dir: &TestDir) -> Cluster {
     dir.lab().standby().unwrap().cluster().unwrap()
@@ -110,8 +109,7 @@ fn a_standby_stops_a_site_that_was_given_up_and_that_only_it_reaches() {
     let dir = start_lab_to_cut(1);
     lab(&dir, &["up --standby"]);
     assert!(!was_settled(&dir, 1));
-    lab(&dir, &["cut a:b"]);
-    await_site_a_serving_alone(&dir);
+    cut_the_link(&dir);
     let old = dir.cluster();
     lab(&dir, &["pause a", "cut a:witness"]);
     recover(&dir);
