@@ -445,6 +445,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1400 A second reading of the tests and the manual, after the third stage and the packed archive](reports/1400-a-second-reading-after-the-third-stage-and-packing.md)
 - [1630 Trying to break the leaner store, faster copying, offered returns and the stored version](reports/1630-breaking-the-leaner-store-copying-and-versions.md)
 - [1820 The manual in plainer words](reports/1820-the-manual-in-plainer-words.md)
+- [1930 A second reading of the changed tests and the rewritten manual](reports/1930-a-second-reading-of-tests-and-the-manual.md)
 - [1572 A search for memory that does not level off](reports/1572-a-search-for-memory-that-grows.md)
 - [1170 A check of the handover](reports/1170-a-check-of-the-handover.md)
 
