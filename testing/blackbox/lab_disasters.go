@@ -190,10 +190,10 @@ func (l *Lab) fingerprint() map[string][32]byte {
 // recoverWithout runs `meridian recover` up to three times and kills it at a different step each time, and then lets a
 // last run finish. Successive recoveries begin with different steps, so that even a short audit covers all of them.
 // If the witness is among the lost, an empty one must already have taken its place.
-func (l *Lab) recoverWithout(lost []string) Recovery {
+func (l *Lab) recoverWithout(lost []string, options ...string) Recovery {
 	old, said := readClusterFile(l.file()).ID, ""
 	names := strings.Join(withoutTheWitness(lost), ",")
-	words := []string{"recover", "--yes", "--accept-loss", "--keep-unanswered", "--lost", names, "--stopped", names}
+	words := append([]string{"recover", "--yes", "--accept-loss", "--keep-unanswered", "--lost", names, "--stopped", names}, options...)
 	steps := recoverySteps[l.recoveries%len(recoverySteps):]
 	l.recoveries++
 	for _, step := range steps[:min(len(steps), 1+l.random.IntN(3))] {

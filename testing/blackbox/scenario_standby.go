@@ -3,7 +3,9 @@ package main
 // The scenarios with a standby, and those in which all of a ledger's disks go back.
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"sync"
@@ -11,10 +13,10 @@ import (
 )
 
 const (
-	standbyKeepsUp      = "standby: a promotion names a time that is less than 5 s before the disaster"
-	refusesWhileItRuns  = "standby: it is not promoted while the ledger answers, whatever --stopped says"
-	firstSpare, spares  = 4*span + firstLoner + 10, 100 // empty accounts, of which each is blocked once
-	standbyHasItsCutsIn = 5 * time.Second
+	standbyKeepsUp     = "standby: a promotion, or a recovery from it, names a time that is less than 5 s before the disaster"
+	refusesWhileItRuns = "standby: it is not promoted while the ledger answers, whatever --stopped says"
+	firstSpare, spares = 4*span + firstLoner + 10, 100 // empty accounts, of which each is blocked once
+	lagMax             = 5 * time.Second
 )
 
 var newestCut = regexp.MustCompile(`every answer from before (\S+Z)`)
@@ -28,8 +30,8 @@ var standbyTraffic = func() Traffic {
 	return traffic
 }()
 
-// aroundAPromotion spends half of the run on faults of the ledger and its standby, and a quarter on the promoted ledger's.
-func aroundAPromotion(promote func(*Scene)) func(*Scene) {
+// aroundTheLoss spends half of the run on faults of the ledger and its standby, and a quarter on the new ledger's.
+func aroundTheLoss(lose func(*Scene)) func(*Scene) {
 	return func(d *Scene) {
 		d.injectFaults(slices.Concat(d.faultsOfOneNode()[:3], d.faultsOfSites(true), []Fault{
 			func(string) { d.briefly("kill", "start", "standby") },
@@ -37,7 +39,7 @@ func aroundAPromotion(promote func(*Scene)) func(*Scene) {
 		}), time.Now().Add(length()/2))
 		d.repair()
 		d.insist("followed by the standby", recoveryMax, func() bool { return d.atTheStandby("standby", "status").Status == 0 })
-		promote(d)
+		lose(d)
 		d.injectFaults(slices.Concat(d.faultsOfOneNode()[:3], d.faultsOfSites(true)), time.Now().Add(length()/4))
 	}
 }
@@ -62,7 +64,24 @@ func loseTheRegion(d *Scene) {
 	d.do("wipe all")
 	blocks.Wait()
 	recovery := d.promote("--stopped", "a,b")
-	d.require(struck-recovery.riskBegins() < int64(standbyHasItsCutsIn), standbyKeepsUp, recovery, "after a disaster at", struck)
+	d.require(struck-recovery.riskBegins() < int64(lagMax), standbyKeepsUp, recovery, "after a disaster at", struck)
+}
+
+// recoverFromTheStandby destroys the witness and a site that has served alone for longer than the standby may lag.
+func recoverFromTheStandby(d *Scene) {
+	site := oneOf(d, "a", "b")
+	d.serveAlone(site)
+	d.awaitService("one site serves alone", failoverWithin)
+	time.Sleep(lagMax)
+	struck := now()
+	d.doToEach("wipe", site, "witness")
+	d.do("heal")
+	recovery := d.recoverWithout(append(d.site(site), "witness"), "--standby", d.standbyFile())
+	recordRecovery(*dir, recovery)
+	d.require(struck-recovery.riskBegins() < int64(lagMax), standbyKeepsUp, recovery, "after a disaster at", struck)
+	d.require(recovery.Loss == "since", saysWhatTheTableSays, recovery)
+	d.doToEach("wipe", d.site(site)...)
+	d.repair()
 }
 
 // moveOnPurpose then asks the old machines, also after a restart, which must never answer again.
@@ -155,9 +174,32 @@ func cursorsProveALoss(d *Scene) {
 	})
 }
 
+// lateCursorsProveALoss names a member in `awaited_followers`, and lets the members read their feeds only after 5 s.
+func lateCursorsProveALoss(d *Scene) {
+	var cluster map[string]json.RawMessage
+	check(json.Unmarshal(must(os.ReadFile(d.file())), &cluster))
+	cluster["awaited_followers"] = fmt.Appendf(nil, `{%s: [%d]}`, cluster["id"], callerFor(hot))
+	check(os.WriteFile(d.file()+".new", must(json.Marshal(cluster)), 0o644))
+	check(os.Rename(d.file()+".new", d.file()))
+	d.rounds(func(int, string) {
+		d.turnEveryDiskBack(func() {
+			d.leaveTheFeeds()
+			time.AfterFunc(5*time.Second, func() { d.feedsAreOff.Store(false) })
+		})()
+		d.do("start all")
+		d.awaitService("the newest disks are back", replayWithin)
+	})
+}
+
+// leaveTheFeeds is for a ledger that is down. It returns once the readers' last attempts have failed.
+func (d *Scene) leaveTheFeeds() {
+	d.feedsAreOff.Store(true)
+	sleep(500)
+}
+
 // standbyProvesALoss keeps the members from their feeds, so that only the standby has seen what the disks lack.
 func standbyProvesALoss(d *Scene) {
-	d.turnEveryDiskBack(func() { d.feedsAreOff.Store(true); sleep(500) })
+	d.turnEveryDiskBack(d.leaveTheFeeds)
 	d.feedsAreOff.Store(false)
 	d.promote("--stopped", "a,b")
 }
