@@ -52,6 +52,7 @@ pub struct Plant {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Change {
+    file: Option<PathBuf>,
     text: String,
     bug: String,
 }
@@ -85,10 +86,12 @@ impl Lists {
     /// Returns the new text of each file that the lists change, by its path from the root.
     pub fn apply(&self, root: &Path) -> anyhow::Result<BTreeMap<PathBuf, String>> {
         let plants = self.plants.iter().enumerate().flat_map(|(number, plant)| {
-            let also = plant.also.iter().map(|Change { text, bug }| (text, bug));
-            also.chain([(&plant.text, &plant.bug)]).map(move |(text, bug)| {
+            let also = plant.also.iter().map(|Change { file, text, bug }| {
+                (file.as_ref().unwrap_or(&plant.file), text, bug)
+            });
+            also.chain([(&plant.file, &plant.text, &plant.bug)]).map(move |(file, text, bug)| {
                 let before = format!("if {SWITCH}::is_on({number}) {{ {bug} }} else {{ ");
-                (&plant.name, &plant.file, text, before, " }".to_owned())
+                (&plant.name, file, text, before, " }".to_owned())
             })
         });
         let branches = self.branches.iter().enumerate().map(
