@@ -156,6 +156,8 @@ func operatorsRequests() []string {
 		"GET /v1/backup/partitions/0/snapshot",
 		"GET /v1/backup/partitions/0/records?from=0&to=99",
 		`POST /v1/standby/cuts {}`,
+		`POST /v1/standby/succession {}`,
+		"GET /v1/standby/succession",
 		`POST /v1/standby/reports {"machine":"a1","neighbours":["a2","a3"],"newest_rules":9,"standby":"019b76da-a800-7000-8000-000000000000"}`,
 		"GET /v1/standby/partitions/0/snapshot",
 		"GET /v1/standby/partitions/0/records?from=0&to=99",
