@@ -127,7 +127,10 @@ func (v *Verdict) judgePayments(cuts []Cut, readers ...string) *Verdict {
 	v.judgeFunds()
 	v.judgeCaps()
 	for _, reader := range readers {
-		v.judgeStepsInFeeds(reader)
+		hasBegun := slices.ContainsFunc(v.byKind["feed"], func(c *Call) bool { return c.Label == reader })
+		if v.require(hasBegun, concludesInTime, "the feeds were never read by", reader) {
+			v.judgeStepsInFeeds(reader)
+		}
 	}
 	v.judgeStepsInCutoffs()
 	v.judgeListsOfDeclines()
