@@ -397,6 +397,7 @@ These ten decisions explain the system, and are best read in this order.
 - [330 The last check of the promises](reports/330-the-last-check-of-the-promises.md)
 - [1160 Breaking the standby, proved losses and restrictions](reports/1160-breaking-the-standby-and-proved-losses.md)
 - [1612 A whole day from the manual, and the cap under faults](reports/1612-a-day-and-the-cap-from-outside.md)
+- [1940 The ISO 20022 gateway from outside](reports/1940-the-iso-20022-gateway-from-outside.md)
 - [1653 A review of the changed tests, and three procedures from the manual](reports/1653-a-review-of-the-tests-and-the-manual.md)
 
 ### Simulator runs
@@ -460,6 +461,7 @@ These patches are not part of the product.
 - [Probes of a rejoin](experiments/rejoin-probes/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
 - [What ISO 20022 gateways add to a payment's time](experiments/iso20022-times/README.md)
+- [Two ISO 20022 hubs that were written from the manual](experiments/iso20022-independent-hubs/README.md)
 - [What execution costs](experiments/execution-cost/README.md)
 - [A thread for a busy gateway](experiments/gateway-thread/README.md)
 - [Ways to tell a damaged write from a torn one](experiments/one-sync/README.md)
@@ -751,7 +753,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-1192](bugs/liveness-1192-a-new-holder-elected-no-leader.md) | A new holder elected no leader, and kept the grant | Fixed |
 | [liveness-1360](bugs/liveness-1360-lazy-learners-delayed-a-quorum-with-the-witness.md) | A lazy learner delayed a quorum with the witness | Fixed |
 | [liveness-1361](bugs/liveness-1361-sidelining-put-off-an-eviction.md) | Sidelining put off the eviction of a site whose every disk was slow | Fixed |
-| [liveness-1362](bugs/liveness-1362-an-iso-20022-inbox-falls-behind.md) | An ISO 20022 inbox can fall behind under repeated faults | Open |
+| [liveness-1362](bugs/liveness-1362-an-iso-20022-inbox-falls-behind.md) | An ISO 20022 inbox can fall behind under repeated faults | Narrowed |
 | [liveness-1363](bugs/liveness-1363-a-lone-site-logs-more-than-it-needs.md) | A lone site with little load logs more than it needs | Fixed |
 | [liveness-1413](bugs/liveness-1413-a-rejoin-with-payments-did-not-finish.md) | A rejoin with payments did not finish | Fixed |
 | [liveness-1531](bugs/liveness-1531-a-lone-site-ran-too-few-calls.md) | A lone site ran too few calls at a time | Fixed |

@@ -58,7 +58,7 @@ On a busy machine, a relay with an empty disk copied 60,000 messages in 4.5 s. E
 - **Open: an inbox can fall far behind while faults keep coming.** A third such run, at 2,000/s on later code and an overloaded machine, had no violation either. But its inboxes were up to 11 s behind, and the time-out was 5 s.
   So about 18,000 of its 60,000 payments expired although their payee would have answered. It also had 77 `FF10` and 54 stand-ins. The cause was not found.
   Without faults, the same load reached the payee within 0.3 s, and a new gateway read a backlog at 16,000 messages a second.
-  The first suspects are that a page waits for its slowest fetch and for its recalls' lookups, and that each member has only four reads at a relay at once.
+  The first suspects are that a page waits for its slowest fetch and for its recalls' lookups, and that each member has only four reads at a relay at once. [Report 1940](../reports/1940-the-iso-20022-gateway-from-outside.md) later found two causes.
 - **The tests.** Fifteen planted bugs were each caught, among them a return's ID that differed between gateways, lost postings in the inbox, and each check of a message against its hold.
 - **Forms.** Nine public Fedwire and RTP samples got the right answers, with their IDs made to match where they had to follow each other. All output of the tests validates against ISO's schemas, by `testing/check_iso20022.sh`.
 - **Not checked:** a power loss under a relay. A trace shows the fsync before the answer, and the rest is SQLite's.

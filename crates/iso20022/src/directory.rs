@@ -117,9 +117,17 @@ fn row([member, agent, iban, account]: [Cell; 4]) -> Result<(Party, String, Stri
             "an agent is a BIC or a MmbId, of 1 to 35 printable ASCII characters",
         )),
     };
+    // A row that no message can match would silently leave its payments to the settlement account.
+    let number = |text: &str| match iban_key(text) {
+        key if key.len() <= 34 && key.bytes().all(|it| it.is_ascii_graphic()) => Ok(key),
+        _ => Err(Problem::invalid(
+            "invalid_iban",
+            "an IBAN or other account number has up to 34 printable ASCII characters",
+        )),
+    };
     let party =
         Party { member: member.parse(text::member)?, account: account.parse(text::account)? };
-    Ok((party, agent.parse(name)?, iban.parse(|text| Ok(iban_key(text)))?))
+    Ok((party, agent.parse(name)?, iban.parse(number)?))
 }
 
 /// A BIC of eight characters means the branch `XXX`. Its fifth and sixth are a country's letters.
@@ -162,6 +170,18 @@ mod tests {
     #[test]
     fn an_agent_with_a_control_character_is_refused() {
         assert!(load("7,ALFA\u{1b}[0m,,12\n").is_err_and(|it| it.contains("printable ASCII")));
+    }
+
+    #[test]
+    fn an_iban_that_is_garbled_or_has_an_invisible_character_is_refused() {
+        let longest = "DE02".repeat(8) + "12";
+        for iban in ["DE02\0", "DE\u{200b}02", "D\u{415}02", &format!("{longest}3")] {
+            let error = load(&format!("7,ALFADEFF,{iban},12\n")).err();
+            assert!(error.is_some_and(|it| it.contains("34 printable ASCII")), "{iban:?}");
+        }
+        for iban in ["DE02\u{a0}1203", "12-3456/7", &longest] {
+            assert!(load(&format!("7,ALFADEFF,{iban},12\n")).is_ok(), "{iban:?}");
+        }
     }
 
     #[test]

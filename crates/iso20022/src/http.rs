@@ -108,7 +108,7 @@ pub async fn serve(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes
     }
 }
 
-async fn converse(
+pub async fn converse(
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     caller: Option<Certificate>,
     routes: Router,

@@ -14,9 +14,6 @@ use super::relays::Unavailable;
 use crate::ids;
 use crate::read::{Content, Labels, Message, Name, Payment};
 
-/// How long a payment waits for a relay that does not answer, if no other has its message.
-pub const PATIENCE: Duration = Duration::from_secs(1);
-
 /// What a gateway remembers of a recent payment, only to save fetching its message again.
 #[derive(Clone)]
 pub struct Recent {
@@ -56,9 +53,10 @@ impl Gateway {
         &self,
         hold: Transfer,
         reference: Reference,
+        patience: Duration,
     ) -> Result<(String, Bytes), Undeliverable> {
         let (kind, payment, bytes) =
-            self.message_of(hold.id, hold.debit, reference, PATIENCE).await?;
+            self.message_of(hold.id, hold.debit, reference, patience).await?;
         let accounts =
             [&payment.payer, &payment.payee].map(|side| Some(self.directory.party(side)?.account));
         if accounts != [Some(hold.debit), Some(hold.credit)]

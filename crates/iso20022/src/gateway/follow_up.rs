@@ -8,6 +8,7 @@ use service::PaymentHistory;
 use wire::{Class, Problem};
 
 use super::Gateway;
+use super::relays::PATIENCE;
 use crate::http::Failure;
 use crate::ids;
 use crate::read::{Name, Original, Return};
@@ -25,7 +26,7 @@ impl Gateway {
         // The ledger's answer tells a payer, or the payee of a hold that has ended, what it must know.
         let step = match history.state().outcome {
             StepOutcome::Held => {
-                match self.checked_message(payment.first_leg(), payment.reference).await {
+                match self.checked_message(payment.first_leg(), payment.reference, PATIENCE).await {
                     Ok(_) => FollowUp::Post(None),
                     Err(why) => FollowUp::Void(why.code()),
                 }

@@ -2,16 +2,15 @@
 //!
 //! Invariant: the cursor alone says what has been delivered, so any gateway can serve the next page.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
 use futures_util::future::{join, join_all};
 use model::{
     AccountId, Amount, FollowUp, HoldEvent, HoldNews, Line, Notice, PostingCause, ReturnLabel,
-    StepKey, Transfer, TransferId,
+    StepKey, Timestamp, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 use service::{BadCursor, FeedPage};
@@ -19,15 +18,18 @@ use tokio::time::Instant;
 use wire::{Problem, text};
 
 use super::Gateway;
-use super::delivery::PATIENCE;
+use super::recalls::Positions;
 use crate::http::Failure;
 use crate::ids;
 use crate::read::{self, Content, Message};
-use crate::relay::Position;
 use crate::write::{self, Entry, Report, Status, Written};
 
 /// How often a request that waits asks the relays for recalls.
 const RECALLS_INTERVAL: Duration = Duration::from_millis(250);
+/// How long after its start a page with other messages waits for recalls.
+const RECALLS_AWAITED_FOR: Duration = Duration::from_millis(25);
+/// How long past its `wait` a request goes on through a backlog that has had no message so far.
+const OVERTIME: Duration = Duration::from_secs(1);
 const CURSOR_LEN_MAX: usize = 16 * 1024;
 
 #[derive(Serialize)]
@@ -78,8 +80,7 @@ impl Item {
 #[derive(Default, Deserialize, Serialize)]
 struct InboxCursor {
     feed: String,
-    /// By the relay's address.
-    recalls: BTreeMap<String, Position>,
+    recalls: Positions,
 }
 
 impl InboxCursor {
@@ -107,6 +108,11 @@ impl Gateway {
             (InboxCursor::parse(after)?, Instant::now() + wait);
         let mut feed = wire::cursor(feed)?;
         loop {
+            let began = Instant::now();
+            let collecting = self.recalls.start_or_resume(&recalls, || {
+                let (gateway, positions) = (self.clone(), recalls.clone());
+                async move { gateway.recalls_after(positions).await }
+            });
             let of_feed = async {
                 let page = match wait {
                     Duration::ZERO => Some(self.feed.page(&feed).await?),
@@ -117,12 +123,21 @@ impl Gateway {
                 feed = page.next;
                 Ok((items, page.more))
             };
-            let (of_feed, of_relays) = join(of_feed, self.recalls_after(&mut recalls)).await;
-            let (mut messages, has_more) = of_feed?;
-            messages.extend(of_relays?);
+            let (mut messages, has_more) = of_feed.await?;
+            // Payments expire, and recalls do not. So a slow relay or lookup leaves those for a later page.
+            let give_up_at =
+                (has_more || !messages.is_empty()).then_some(began + RECALLS_AWAITED_FOR);
+            match collecting.result_by(give_up_at).await {
+                Some(Ok((found, reached))) => {
+                    messages.extend(found);
+                    recalls = reached;
+                }
+                Some(Err(failure)) if messages.is_empty() => return Err(failure),
+                Some(Err(_)) | None => {}
+            }
             // A page may have only the member's own holds, so an empty answer would look like the end.
             if !messages.is_empty()
-                || Instant::now() >= until + if has_more { PATIENCE } else { Duration::ZERO }
+                || Instant::now() >= until + if has_more { OVERTIME } else { Duration::ZERO }
             {
                 return Ok(Page { messages, next: InboxCursor { feed: feed.0, recalls }.text() });
             }
@@ -155,10 +170,8 @@ impl Gateway {
         if account != first.credit {
             return None;
         }
-        match self
-            .checked_message(Transfer::unchecked(id, debit, first.credit, first.amount), reference)
-            .await
-        {
+        let hold = Transfer::unchecked(id, debit, first.credit, first.amount);
+        match self.checked_message(hold, reference, self.patience_for(time)).await {
             Ok((kind, bytes)) => Some(Item {
                 expires: Some(write::time_text(expires)),
                 ..Item::relayed(key_of_notice(id, 0, account), id, kind, &bytes)
@@ -237,10 +250,16 @@ impl Gateway {
         let key = ids::key_of_return(id, label.return_id, amount, label.code);
         let bytes = self
             .relays
-            .fetch((payee, &key), PATIENCE, |it| kind_if_right(it).is_some())
+            .fetch((payee, &key), self.patience_for(posting.time), |it| kind_if_right(it).is_some())
             .await
             .ok()?;
         Some(Item::relayed(Entry::key_of(posting), id, kind_if_right(&bytes)?, &bytes))
+    }
+
+    /// This machine's clock decides only how long to wait. Other payers have the same time-out, as a rule.
+    fn patience_for(&self, event: Timestamp) -> Duration {
+        let behind = (UNIX_EPOCH + Duration::from_millis(event.0)).elapsed().unwrap_or_default();
+        self.relays.patience_of_inbox(behind, Duration::from_secs(self.timeout.get().into()))
     }
 
     /// Adds the labels of the payment's message to a posting.

@@ -1,6 +1,7 @@
 //! The gateway, which a bank runs with its own certificate. Its hub sends it messages, and reads an inbox.
 
 mod delivery;
+mod errands;
 mod feed;
 mod follow_up;
 mod hub_tls;
@@ -28,8 +29,10 @@ use uuid::Uuid;
 use wire::{Class, Problem};
 
 use self::delivery::Recent;
+use self::errands::Errands;
 use self::feed::Feed;
 pub use self::hub_tls::HubTls;
+use self::recalls::{Collected, Positions};
 use self::relays::Relays;
 use crate::Currency;
 use crate::directory::Directory;
@@ -66,6 +69,7 @@ struct Gateway {
     ledger: Uuid,
     predecessor: Option<Predecessor>,
     feed: Feed,
+    recalls: Errands<Positions, Collected>,
     relays: Relays,
     directory: Directory,
     currency: Currency,
@@ -101,6 +105,7 @@ pub fn run_gateway(options: GatewayOptions) -> anyhow::Result<Infallible> {
         let gateway = Arc::new(Gateway {
             member,
             feed: Feed::new(client.clone(), member),
+            recalls: Errands::default(),
             client,
             ledger: cluster.id,
             predecessor: cluster.predecessor,

@@ -17,18 +17,20 @@ use crate::ids;
 use crate::read::{Content, Message};
 use crate::relay::{Envelope, Link, Position, RECALL_PREFIX};
 
-/// The page's payments wait for the listing, so a slow relay is left for the next page.
+/// A slow relay is left for a later page, so that it does not hold up the others' recalls.
 const LISTING_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// By the relay's address.
+pub type Positions = BTreeMap<String, Position>;
+/// Recalls and answers, and the positions after them.
+pub type Collected = Result<(Vec<Item>, Positions), Failure>;
 
 pub fn inbox_key(sender: MemberId, key: &str) -> String {
     format!("{sender}/{key}")
 }
 
 impl Gateway {
-    pub(super) async fn recalls_after(
-        &self,
-        positions: &mut BTreeMap<String, Position>,
-    ) -> Result<Vec<Item>, Failure> {
+    pub(super) async fn recalls_after(&self, mut positions: Positions) -> Collected {
         let of_relay = |link| {
             self.recalls_at(link, positions.get(&*link.address).copied().unwrap_or_default())
         };
@@ -39,7 +41,7 @@ impl Gateway {
             items.extend(found.into_iter().filter(|item| keys.insert(item.key.clone())));
             positions.insert(link.address.to_string(), next);
         }
-        Ok(items)
+        Ok((items, positions))
     }
 
     /// Returns `None` if the relay must be asked for this page again.

@@ -20,6 +20,8 @@ const STRAGGLERS_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a relay may take to give a message, before the next is asked too.
 const HEAD_START: Duration = Duration::from_millis(25);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
+/// How long a payment waits for a relay that does not answer, if no other has its message.
+pub const PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Relays(pub Vec<Link>);
 
@@ -66,6 +68,16 @@ impl Relays {
         ))
     }
 
+    /// An inbox that waits for one message holds up all later payments, and each page could wait anew. So
+    /// it stops waiting once it is `behind` by half of their `timeout`, unless no relay could give theirs.
+    pub fn patience_of_inbox(&self, behind: Duration, timeout: Duration) -> Duration {
+        if self.0.iter().any(Link::is_up) {
+            PATIENCE.min((timeout / 2).saturating_sub(behind))
+        } else {
+            PATIENCE
+        }
+    }
+
     /// Asks again for up to `patience`, while a relay that may have the message does not answer.
     pub async fn fetch(
         &self,
@@ -108,5 +120,48 @@ impl Relays {
                 Err(true) => Unavailable::NoAnswer,
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use axum::Router;
+    use axum::http::StatusCode;
+
+    use super::*;
+
+    /// How often each page of a backlog asks a relay that lacks its message, while the other is down.
+    async fn rounds_of_pages(timeout: Duration) -> [usize; 4] {
+        let asked = Arc::new(AtomicUsize::new(0));
+        let counter = asked.clone();
+        let lacking = Router::new().fallback(async move || {
+            counter.fetch_add(1, Relaxed);
+            StatusCode::NOT_FOUND
+        });
+        let relays = Relays(vec![Link::down_from_now(), Link::to_routes(lacking).await]);
+        let (held_at, mut rounds) = (Instant::now(), [0; 4]);
+        for count in &mut rounds {
+            let patience = relays.patience_of_inbox(held_at.elapsed(), timeout);
+            assert!(
+                relays.fetch((7.try_into().unwrap(), "key"), patience, |_| true).await.is_err()
+            );
+            *count = asked.swap(0, Relaxed);
+        }
+        rounds
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_inbox_waits_for_a_relay_only_while_later_payments_can_afford_it() {
+        assert_eq!(rounds_of_pages(Duration::from_secs(3)).await, [11, 6, 1, 1]);
+        assert_eq!(rounds_of_pages(Duration::from_secs(20)).await, [11; 4]);
+    }
+
+    #[test]
+    fn while_no_relay_serves_an_inbox_waits_however_far_behind_it_is() {
+        let relays = Relays(vec![Link::down_from_now()]);
+        assert_eq!(relays.patience_of_inbox(Duration::MAX, Duration::from_secs(20)), PATIENCE);
     }
 }

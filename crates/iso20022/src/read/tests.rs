@@ -227,3 +227,16 @@ fn bad_input_gets_its_reason_and_a_short_message() {
     let undeclared = Message::read(&encoding_rs::WINDOWS_1252.encode(PAYMENT).0).unwrap_err();
     assert!(undeclared.message.contains("not UTF-8"), "{undeclared:?}");
 }
+
+#[test]
+fn a_recoded_message_loses_its_declaration_however_that_is_spaced() {
+    let recoded = |start: &str| {
+        let bytes =
+            Vec::from_iter(format!("{start}<a/>").encode_utf16().flat_map(u16::to_le_bytes));
+        decode(&bytes).unwrap().into_owned()
+    };
+    for space in [" ", "\t", "\r\n"] {
+        assert_eq!(recoded(&format!("<?xml{space}version='1.0' encoding='UTF-16'?>")), "<a/>");
+    }
+    assert_eq!(recoded("<?xml-stylesheet a?>"), "<?xml-stylesheet a?><a/>");
+}

@@ -28,7 +28,8 @@ pub fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, Problem> {
         return Ok(text);
     }
     let text = text.trim_start_matches('\u{feff}');
-    let rest = text.strip_prefix("<?xml ").and_then(|it| it.split_once("?>"));
+    let declaration = text.strip_prefix("<?xml").filter(|it| it.starts_with(char::is_whitespace));
+    let rest = declaration.and_then(|it| it.split_once("?>"));
     Ok(rest.map_or(text, |(_, rest)| rest).to_owned().into())
 }
 

@@ -101,6 +101,24 @@ impl Link {
     }
 }
 
+#[cfg(test)]
+impl Link {
+    pub fn down_from_now() -> Self {
+        let state = watch::channel(Some(Err(("it is down".into(), Instant::now())))).1;
+        Self { address: "down".into(), state }
+    }
+
+    /// A link to these routes, in memory.
+    pub async fn to_routes(routes: axum::Router) -> Self {
+        let (near, far) = tokio::io::duplex(ANSWER_BYTES_MAX);
+        tokio::spawn(crate::http::converse(far, None, routes));
+        let handshake = http2::handshake(TokioExecutor::new(), TokioIo::new(near));
+        let (requests, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        Self { address: "up".into(), state: watch::channel(Some(Ok(requests))).1 }
+    }
+}
+
 async fn keep_open(address: Arc<str>, tls: Arc<ClientConfig>, publisher: watch::Sender<State>) {
     while !publisher.is_closed() {
         let Err(error) = stay_connected(&address, tls.clone(), &publisher).await;
