@@ -110,19 +110,31 @@ impl Client {
     /// Returns one page of the audit log's entries after number `after`, oldest first. The page is
     /// empty if there are no more entries yet.
     pub async fn audit_log(&self, after: u64) -> Result<Vec<AuditEntry>, AdminError> {
-        let accept = |reply| if let Reply::Audit(entries) = reply { Some(entries) } else { None };
-        self.call_as_admin(Call::Audit { after, limit: AUDIT_PAGE_MAX }, accept).await
+        self.audit_page(after, AUDIT_PAGE_MAX).await
     }
 
-    /// The whole audit log, oldest first, with at least every entry that was there before this call. Entries
-    /// are numbered without gaps, so several pages are fetched at a time. It ends after an error.
-    pub fn whole_audit_log(&self) -> impl Stream<Item = Result<Vec<AuditEntry>, AdminError>> {
+    /// Returns the audit log's entry after number `after`, if there is one yet.
+    pub async fn next_audit_entry(&self, after: u64) -> Result<Option<AuditEntry>, AdminError> {
+        Ok(self.audit_page(after, 1).await?.into_iter().next())
+    }
+
+    async fn audit_page(&self, after: u64, limit: u32) -> Result<Vec<AuditEntry>, AdminError> {
+        let accept = |reply| if let Reply::Audit(entries) = reply { Some(entries) } else { None };
+        self.call_as_admin(Call::Audit { after, limit }, accept).await
+    }
+
+    /// The audit log after number `after`, oldest first, with at least every entry that was there before this
+    /// call. Entries are numbered without gaps, so several pages are fetched at a time. It ends after an error.
+    pub fn rest_of_audit_log(
+        &self,
+        after: u64,
+    ) -> impl Stream<Item = Result<Vec<AuditEntry>, AdminError>> {
         const LEN: usize = AUDIT_PAGE_MAX as usize;
         // A node may cut a page short before the log's end.
         let full_page = move |number: usize| async move {
             let mut entries = Vec::new();
             while entries.len() < LEN
-                && let page = self.audit_log((number * LEN + entries.len()) as u64).await?
+                && let page = self.audit_log(after + (number * LEN + entries.len()) as u64).await?
                 && !page.is_empty()
             {
                 entries.extend(page);

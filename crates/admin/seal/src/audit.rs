@@ -14,7 +14,7 @@ use crate::document::AuditMark;
 pub async fn marks(client: &Client, last: u64) -> Result<BTreeMap<u64, AuditMark>> {
     let (mut mark, mut marks, mut reports) =
         (AuditMark::default(), BTreeMap::new(), VecDeque::new());
-    let mut pages = pin!(client.whole_audit_log());
+    let mut pages = pin!(client.rest_of_audit_log(0));
     while let Some(page) = pages.try_next().await? {
         for entry in page {
             mark.through = entry.number;

@@ -5,12 +5,15 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 
-use client::Client;
 use futures_util::TryStreamExt;
-use model::{AdminOpId, AuditAction, Change, CutoffNumber, MemberId, Refusal, TransferId};
+use model::{AdminOpId, AuditAction, Change, Cutoff, CutoffNumber, MemberId, Refusal, TransferId};
 use sha2::{Digest, Sha256};
 
+use crate::audit_log::{AuditLog, entries_before};
 use crate::{Error, State};
+
+/// How far the clock of the node that was asked for a cut-off may be ahead of the ledger's time.
+const CLOCK_SLACK_MS: u64 = 2_000;
 
 /// The attempts for one member and one cut-off. An ID is 96 bits of a hash and then the attempt's number, so
 /// one pass over the audit log finds them all, even if a loss has left a gap between them.
@@ -53,12 +56,30 @@ fn first_id_of(id: AdminOpId) -> u128 {
     id.0 & !u128::from(u32::MAX)
 }
 
-/// Reads the audit log to its end. The result has each of the members.
+/// Reads the audit log from the cut-off's entry, which every attempt follows, to its end. The result has each
+/// of the members.
 pub async fn read(
-    client: &Client,
-    cutoff: CutoffNumber,
+    log: &impl AuditLog,
+    cutoff: &Cutoff,
     members: impl Iterator<Item = MemberId> + Clone,
 ) -> Result<BTreeMap<MemberId, Attempts>, Error> {
+    let asked_at = cutoff.asked_at_unix_ms.saturating_sub(CLOCK_SLACK_MS);
+    // A wrong clock can put the first of these beyond the cut-off's entry, which costs only time.
+    for after in [entries_before(log, asked_at).await?, 0] {
+        if let Some(attempts) = read_after(log, after, cutoff.number, members.clone()).await? {
+            return Ok(attempts);
+        }
+    }
+    Err(Error::UnknownCutoff(cutoff.number))
+}
+
+/// Returns `None` unless it meets the cut-off's entry.
+async fn read_after(
+    log: &impl AuditLog,
+    after: u64,
+    cutoff: CutoffNumber,
+    members: impl Iterator<Item = MemberId> + Clone,
+) -> Result<Option<BTreeMap<MemberId, Attempts>>, Error> {
     let mut by_first_id = None::<BTreeMap<u128, (MemberId, Attempts)>>;
     let mut take = |entry: model::AuditEntry| match entry.action {
         AuditAction::CutOff { id, cutoff: taken } if taken == cutoff => {
@@ -73,9 +94,9 @@ pub async fn read(
         }
         _ => {}
     };
-    let mut pages = pin!(client.whole_audit_log());
+    let mut pages = pin!(log.pages_after(after));
     while let Some(page) = pages.try_next().await? {
         page.into_iter().for_each(&mut take);
     }
-    Ok(by_first_id.ok_or(Error::UnknownCutoff(cutoff))?.into_values().collect())
+    Ok(by_first_id.map(|it| it.into_values().collect()))
 }

@@ -5,6 +5,7 @@
 //! attempt, and uses the next only once the audit log shows that one as refused, which is final.
 
 mod attempts;
+mod audit_log;
 
 use std::collections::BTreeSet;
 
@@ -109,7 +110,7 @@ impl Settlement {
         let report = client.cutoff(Some(cutoff)).await.map_err(AdminError::from)?;
         let report = report.ok_or(Error::UnknownCutoff(cutoff))?;
         let totals = whole_totals(&report)?;
-        let attempts = attempts::read(client, cutoff, totals.iter().map(|it| it.0)).await?;
+        let attempts = attempts::read(client, &report.cutoff, totals.iter().map(|it| it.0)).await?;
         let line = |(member, totals)| line(member, totals, directory(member), &attempts[&member]);
         let lines = totals.into_iter().map(line).collect::<Result<Vec<_>, _>>()?;
         let check = |line| check_owner(client, line);

@@ -1,6 +1,10 @@
-use model::{CutoffTotals, TransferId, Turnover};
+use std::cell::Cell;
+
+use futures_util::{FutureExt, Stream};
+use model::{AuditAction, AuditEntry, Cutoff, CutoffTotals, Timestamp, TransferId, Turnover};
 
 use super::*;
+use crate::audit_log::AuditLog;
 
 /// From Python's `hashlib`.
 const FIRST_ID: u128 = 0x9ebe442e8b1baaa26f05da8d00000000;
@@ -60,4 +64,67 @@ fn totals_that_are_missing_or_partial_or_do_not_add_up_give_no_report() {
     assert!(matches!(whole_totals(&CutoffReport::default()), Err(Error::PartialTotals(_))));
     assert!(matches!(whole_totals(&report(true, 0)), Err(Error::PartialTotals(_))));
     assert!(matches!(whole_totals(&report(false, 1)), Err(Error::Unbalanced(_))));
+}
+
+/// Entry N is from second N, but the oldest have no time. Cut-off 1 is booked in the entry after its own, and
+/// once more in the last.
+struct Log {
+    cutoff_entry: u64,
+    entries_read: Cell<u64>,
+}
+
+impl Log {
+    const LEN: u64 = 100_000;
+
+    fn read(&self, number: u64) -> AuditEntry {
+        self.entries_read.update(|it| it + 1);
+        let funded =
+            |id| AuditAction::Changed { id: TransferId(id), change: fund(12, 500), refusal: None };
+        let action = match number.checked_sub(self.cutoff_entry) {
+            Some(0) => AuditAction::CutOff { id: TransferId(0xc0ffee), cutoff: CutoffNumber(1) },
+            Some(1) => funded(FIRST_ID),
+            _ if number == Self::LEN => funded(FIRST_ID + 1),
+            _ => funded(number.into()),
+        };
+        let recorded = (number > 1_500).then_some(Timestamp(number * 1_000));
+        AuditEntry { number, attribution: Default::default(), action, recorded, approval: None }
+    }
+}
+
+impl AuditLog for Log {
+    async fn entry_after(&self, number: u64) -> Result<Option<AuditEntry>, AdminError> {
+        Ok((number < Self::LEN).then(|| self.read(number + 1)))
+    }
+
+    fn pages_after(&self, number: u64) -> impl Stream<Item = Result<Vec<AuditEntry>, AdminError>> {
+        stream::iter(number + 1..=Self::LEN).map(|it| Ok(vec![self.read(it)]))
+    }
+}
+
+/// Checks that both bookings are found, and returns how many entries that took.
+fn entries_read(cutoff_entry: u64, asked_at_second: u64) -> u64 {
+    let log = Log { cutoff_entry, entries_read: Cell::new(0) };
+    let asked_at_unix_ms = asked_at_second * 1_000;
+    let cutoff = Cutoff { number: CutoffNumber(1), asked_at_unix_ms, ..Default::default() };
+    let attempts = attempts::read(&log, &cutoff, [member()].into_iter()).now_or_never().unwrap();
+    let booked = Vec::from_iter(attempts.unwrap()[&member()].done().iter().map(|it| it.0.0));
+    assert_eq!(booked, [FIRST_ID, FIRST_ID + 1], "{cutoff_entry} at {asked_at_second}");
+    log.entries_read.get()
+}
+
+#[test]
+fn the_audit_log_before_the_cutoff_is_not_read() {
+    for entry in [2_000, 63_999, 64_000, 64_001, 99_990] {
+        let needless = entries_read(entry, entry + 1) - (Log::LEN - entry);
+        assert!(needless < 1_100, "{needless} entries before number {entry}");
+    }
+}
+
+#[test]
+fn every_booking_is_found_whatever_time_the_cutoff_has() {
+    for entry in [1, 1_000, 64_000] {
+        for asked_at_second in [0, entry, entry + 3, entry + 5_000, 10 * Log::LEN] {
+            entries_read(entry, asked_at_second);
+        }
+    }
 }
