@@ -217,8 +217,8 @@ fn a_sound_ledger_waits_for_its_standby_only_after_a_full_stop_and_until_that_is
     assert_eq!(pay(&dir, 2, [1, 2], 1)["outcome"], "settled");
 }
 
-#[test]
-fn a_standby_stops_a_ledger_that_has_resumed_without_it_and_overtaken_it() {
+/// The standby is left stopped. It has a payment that the ledger lacks.
+fn resume_without_the_standby() -> TestDir {
     let dir = start_lab_with_a_standby();
     lose_a_payment(&dir, || dir.lab().await_standby().unwrap());
     lab(&dir, &["kill standby", "start all"]);
@@ -228,6 +228,12 @@ fn a_standby_stops_a_ledger_that_has_resumed_without_it_and_overtaken_it() {
     for id in 10..20 {
         assert_eq!(pay(&dir, id, [1, 2 + id as u64 % 2], 1)["outcome"], "settled");
     }
+    dir
+}
+
+#[test]
+fn a_standby_stops_a_ledger_that_has_resumed_without_it_and_overtaken_it() {
+    let dir = resume_without_the_standby();
     lab(&dir, &["start standby"]);
     expect_a_stop(&dir, "promote the standby");
 }
@@ -273,4 +279,31 @@ fn start_lab_with_a_standby() -> TestDir {
     fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
     lab(&dir, &["up --accounts accounts.csv --partitions 2 --standby"]);
     dir
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the recovery has overlooked the standby's payment")]
+    fn a_recovery_notices_that_the_survivors_have_overtaken_the_standby_in_another_history() {
+        let (dir, mut id) = (resume_without_the_standby(), 20);
+        let dry_run = || {
+            let words = "recover --announce-loss --standby standby/lab.json --dry-run";
+            dir.spawn(&format!("{words} --cluster lab.json")).finish().1
+        };
+        while dry_run()["from_standby"] == true {
+            for _ in 0..20 {
+                pay(&dir, id, [1, 2], 1);
+                id += 1;
+            }
+        }
+        lab(&dir, &["kill all"]);
+        let words = "recover --lost a --standby standby/lab.json --dry-run --cluster lab.json";
+        let (_, report) = dir.spawn(words).finish();
+        assert!(
+            report["may_lose_transfers"] != false,
+            "the recovery has overlooked the standby's payment"
+        );
+    }
 }
