@@ -14,7 +14,7 @@ The machine was badly overloaded, so no time is reported. The scripts were not k
 |---|---|---|
 | The standby is ahead | With a full witness; with four machines a site and one more lost; with survivors that had just been emptied; with the standby's machines down, frozen and empty | Recovered from its cut. The verdict held |
 | It is behind | One survivor had data; or the witness's entries went further | Not used. The verdict held |
-| Restrictions | Holds, a block, a rate limit and a cut-off that only the lost site and the standby had. Then the old machines, `verify`, a backup, a restart and a restore | All kept, and the old machines did not join. A cap was set too, but not read back |
+| Restrictions | Holds, a block, a rate limit and a cut-off that only the lost site and the standby had. Then the old machines, `verify`, a backup, a restart and a restore | All kept, and the old machines did not join. In another run a cap still declined a payment, and a revoked operator got no answer |
 | The command is killed | Ten times at random in one recovery, and in ten more recoveries at a chosen step. Then a survivor was emptied or lost, its delivery was damaged, the standby was emptied, or the lost machines returned | Each was finished. After the damage only emptying that survivor helps, which the manual now says |
 | A change of mind | The command was killed after the delivery, and the standby was promoted | Sound. A repeat of the recovery was refused |
 | The whole archive travels | Object stores, 167 MB of records, and survivors whose one partition had a checkpoint after the cut and had deleted its oldest records | Sound, also in a backup. The old archive moves to `damaged/` |
@@ -35,5 +35,5 @@ All were the tester's mistakes, but for the bug.
 - `bench` ignores `MERIDIAN_CLUSTER`, so twelve runs loaded a temporary lab and not the one under test. They count with the banks' load alone. Six runs then repeated five of those recoveries and the full disk, with the load.
   `bench` exited with 1 wherever its status was noted. Its output was not read, and the machine was too busy for its limit on latency.
 - Two recoveries were rightly refused for too few survivors, and one for requests in doubt. One node rightly refused the disk of an earlier machine of its name.
-- The first six restores read a stale copy of the stores. Two commands were given options that they lack, so no revocation was carried across a recovery from the standby.
+- The first six restores read a stale copy of the stores. Two commands were given options that they lack, so those cases were run again.
 - One lab did not reach `normal` in 90 s, and its status named the lack of CPU.
