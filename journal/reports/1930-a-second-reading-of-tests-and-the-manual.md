@@ -17,11 +17,13 @@ The drill `recover` first cuts site B from the witness instead, and heals that l
 | `drill rejoin` with feeds follows them during the backlog | Rightly different. The readers always caught up before the timed part, whose limits are the same, and the backlog now has real payments. **But no drill now has 140 banks ten minutes behind at once,** which the old one failed. That limit is in [the bug's file](../bugs/liveness-1413-a-rejoin-with-payments-did-not-finish.md) and in the manual |
 | `a_dead_node_can_be_revoked_through_a_far_witness` waits for the long round trip to be measured | As strict for a witness that is far. It no longer covers the first moments of a sudden delay, in which a refusal is right |
 | `drill recover --disaster site-and-witness` | **It was too lax.** It accepted a loss of any age. That must now begin no earlier than the standby's cut for which the drill has waited. The check failed when that time was moved by 30 s |
-| Five plants are `unwitnessed` | Their scripts still run with the rule in the simulator's own tests, and so do their random runs |
+| Six plants are `unwitnessed` | Their scripts still run with the rule in the simulator's own tests, and so do their random runs |
 | The plant `changes_of_voters_overlap` has a new script | It shows a broken rule and no harm, as [its file](../bugs/promises-1181-four-plants-escape-their-scripts.md) says |
 | The test of security-463 passes the backup's recoveries in by itself | Alone it would not notice a restore that left them out. `a_backup_carries_the_recoveries_of_its_ledger` does, on real processes |
 | The Go checker takes a promotion's exact time | Stricter. It also demands that the members are told no later one |
-| The frozen answers' comparison skips the standby's fields and the stamp of the two-person rule | No earlier sample has those fields. For version 9's, a migration could change that stamp unnoticed |
+| The frozen answers' comparison skips the standby's fields and the stamp of the two-person rule | No earlier sample has those fields, but a migration of version 9's could have changed them unnoticed. They are now skipped only for a new ledger |
+| The Go checker fails a run whose feeds were never read, and then lists no missing posting | As strict |
+| One plant about machines on trial now also removes a second defence | Its script catches the loss of both, and not of the first alone |
 
 ## The manual
 
