@@ -3,19 +3,22 @@
 # `./test.sh compat` runs it. README.md, beside it, says which two they are.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-this=$1 work=$2 other=$2/target/debug
+this=$1 work=$2
+PATCH=testing/compat/version-10.patch
 SEEDS=48
 
-# Builds the source on standard input, with a patch if one is named. A copy of this build spares it the
-# dependencies, which have the same features only if a test is selected too.
-build_other() {
-  rm -rf "$work/source" && mkdir -p "$work/source"
+# build NAME [PATCH]: builds the source on standard input, and keeps its two programs in the folder NAME. A copy of
+# this build spares it the dependencies, which have the same features only if a test is selected too.
+build() {
+  local built=$work/target/debug
+  rm -rf "$work/source" && mkdir -p "$work/source" "$work/$1"
   tar --extract --touch -C "$work/source"
-  [ $# = 0 ] || GIT_CEILING_DIRECTORIES=$work git -C "$work/source" apply "$PWD/$1"
-  if [ ! -e "$other" ]; then
-    mkdir -p "$other" && cp -a "$this"/{deps,build,.fingerprint} "$other"
+  [ $# = 1 ] || GIT_CEILING_DIRECTORIES=$work git -C "$work/source" apply "$PWD/$2"
+  if [ ! -e "$built" ]; then
+    mkdir -p "$built" && cp -a "$this"/{deps,build,.fingerprint} "$built"
   fi
   (cd "$work/source" && CARGO_TARGET_DIR=$work/target cargo build --workspace --locked --bins --test command_line)
+  cp "$built"/{meridian,meridian-sim} "$work/$1"
 }
 
 # The older release reads what the newer sends and stores in so many simulated runs.
@@ -76,17 +79,16 @@ must_catch() {
   echo "The ungated change to $1 was caught."
 }
 
-if [ -e testing/frozen/RELEASED ]; then
-  older=$other newer=$this
-  git archive "$(<testing/frozen/RELEASED)" | build_other
-else
-  older=$this newer=$other
+older=$work/older newer=$this
+git archive "$(<testing/frozen/RELEASED)" | build older
+if [ -e $PATCH ]; then
+  newer=$work/newer
   git ls-files -z --cached --others --exclude-standard | tar --create --null --ignore-failed-read -T - |
-    build_other testing/compat/version-10.patch
+    build newer $PATCH
 fi
 compare_samples $SEEDS
 drill
-if [ "$newer" = "$other" ]; then
+if [ -e $PATCH ]; then
   contain_a_mistake
   must_catch entries "has an entry of version" compare_samples 1
   must_catch records "differs from the one in its log" compare_samples 1

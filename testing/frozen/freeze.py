@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Has one release write data directories and backups, and freezes them with the answers it gave.
 
-    testing/frozen/freeze.py PROGRAM testing/frozen/RELEASE [--only-backups]
+    testing/frozen/freeze.py PROGRAM testing/frozen/COMMIT
 
 README.md says what the archives hold.
 """
@@ -21,6 +21,7 @@ import threading
 import time
 import uuid
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -28,11 +29,14 @@ Json = dict[str, Any]
 
 ACCOUNTS, MEMBERS = range(1, 13), range(1, 5)
 EMPTY, FULL, UNKNOWN = 13, 2**64 - 1, 99
-REVOKED_MEMBER = 3
+REVOKED_MEMBER, CAPPED_MEMBER, STOPPED_MEMBER = 3, 3, 1
 # A fifth member's accounts have open holds. Nothing is asked about them, as the holds will expire.
 HOLDING = [20, 21]
 NODES = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"]
 CLUSTER_FILES = ["lab.json", "state.json", "ca.pem", "authority", "issued", "members", "operator", "sites"]
+# The later release runs these again, and must print the same.
+COMMANDS = ["settlement report 1 --directory banks.csv", "seal check seals/2.json --signer signer.pem"]
+COMMAND_FILES = ["commands.json", "banks.csv", "seals", "signer.pem"]
 # The longest life that a certificate can have, so that no test expires.
 DAYS = 65535
 PATIENCE_SECONDS = 300
@@ -55,16 +59,19 @@ class Lab:
         self.steps: list[tuple[str, Json]] = []
         self.cutoffs = 0
 
-    def run(self, *words: object) -> None:
-        where = f"--dir={self.dir}" if words[0] == "lab" else f"--cluster={self.dir}/lab.json"
-        subprocess.run([self.program, *map(str, words), where], check=True, stdout=subprocess.DEVNULL)
+    def run(self, *words: object, cluster: str = "lab.json") -> Json:
+        where = "--dir=." if words[0] == "lab" else f"--cluster={cluster}"
+        command = [str(self.program), *map(str, words), where, "--json"]
+        return json.loads(subprocess.check_output(command, cwd=self.dir))
+
+    def connect(self, address: str, holder: str) -> http.client.HTTPSConnection:
+        tls = ssl.create_default_context(cafile=self.dir / "ca.pem")
+        tls.load_cert_chain(self.dir / f"{holder}.pem", self.dir / f"{holder}.key")
+        return http.client.HTTPSConnection(address, context=tls, timeout=10)
 
     def call_once(self, path: str, body: Json | None) -> tuple[int, Json] | None:
         lab = json.loads((self.dir / "lab.json").read_text())
-        address = lab["nodes"][0]["api"]
-        tls = ssl.create_default_context(cafile=self.dir / "ca.pem")
-        tls.load_cert_chain(self.dir / "operator/operator.pem", self.dir / "operator/operator.key")
-        connection = http.client.HTTPSConnection(address, context=tls, timeout=10)
+        connection = self.connect(lab["nodes"][0]["api"], "operator/operator")
         with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
             method, text = ("POST", json.dumps(body)) if body else ("GET", None)
             headers = {"Content-Type": "application/json", "Meridian-Ledger": lab["id"]}
@@ -118,12 +125,13 @@ class Lab:
         self.run("certs", "revoke", "--member", REVOKED_MEMBER)
         self.run("limits", "set", 2, "--transfers", 5000)
 
-    def prolong(self, *holders: str) -> None:
-        self.run("certs", "rotate", "--days", DAYS, *holders)
+    def prolong(self, *holders: str, cluster: str = "lab.json") -> None:
+        self.run("certs", "rotate", "--days", DAYS, *holders, cluster=cluster)
 
     def prolong_nodes(self) -> None:
         self.run("lab", "down")
-        self.prolong(*(f"--node={name}" for name in NODES))
+        for cluster in self.dir.glob("**/lab.json"):
+            self.prolong(*(f"--node={name}" for name in NODES), cluster=str(cluster))
         self.run("lab", "up")
 
     def make_payments(self) -> None:
@@ -156,10 +164,31 @@ class Lab:
         self.post("/v1/members/1/accounts", {"account": own})
         self.run("accounts", "block", own, "--member", 1)
 
+    def restrict_members(self) -> None:
+        """Leaves one member at its cap and another with its debits stopped, and has each declined for it."""
+        self.change("set_cap", member=CAPPED_MEMBER, cap="0", warn_below="10")
+        self.change("stop_debits", member=STOPPED_MEMBER)
+        for debit, reason in [("6", "cap_exceeded"), ("8", "debits_stopped")]:
+            self.change("set_limit", account=debit, overdraft_limit="1000000")
+            self.transfers.append({"id": self.new_id(), "debit": debit, "credit": "9", "amount": "500000"})
+            _, answer = self.call("/v1/transfers", self.transfers[-1])
+            assert answer["reason"] == reason, answer
+
+    def settle_and_seal(self) -> None:
+        rows = [f"{MEMBERS[number % 4]},BANKFRP{number},,{number}" for number in range(5, 9)]
+        (self.dir / "banks.csv").write_text("\n".join(["member,agent,iban,account", *rows, ""]))
+        shutil.copy(self.dir / "operator/operator.pem", self.dir / "signer.pem")
+        self.run("settlement", "book", 1, "--directory", "banks.csv", "--except", 4)
+        for cutoff in (1, 2):
+            self.run("seal", "make", cutoff, "--dir", "seals")
+        outputs = {words: self.run(*words.split()) for words in COMMANDS}
+        (self.dir / "commands.json").write_text(json.dumps(outputs, indent=1))
+
     def do_business(self) -> None:
         """Makes transfers with every outcome, changes of every kind, and a cut-off."""
         account = str(self.random.choice(ACCOUNTS))
         self.change("reinstate", member=4)
+        self.change("resume_debits", member=STOPPED_MEMBER)
         self.make_payments()
         self.change("fund", account=account, amount="777")
         self.change("set_limit", account=account, overdraft_limit="2500")
@@ -170,14 +199,12 @@ class Lab:
         self.cutoffs += 1
         self.change("unblock", account=account)
         self.change("suspend", member=4)
+        self.restrict_members()
         self.send_batch(ordered=True)
 
     def confirm_blocks(self) -> None:
-        """A release before rules 9 pauses nothing after a loss, and lacks the command."""
-        words = ["members", "confirm-blocks"]
-        if subprocess.run([self.program, *words, "--help"], check=False, capture_output=True).returncode == 0:
-            ledger = json.loads((self.dir / "lab.json").read_text())["id"]
-            self.run(*words, "--all", "--ledger", ledger, "--timeout", 60)
+        ledger = json.loads((self.dir / "lab.json").read_text())["id"]
+        self.run("members", "confirm-blocks", "--all", "--ledger", ledger, "--timeout", 60)
 
     def recover_from_a_disaster(self) -> None:
         """Kills every node under load, so that the recovery has unfinished epochs to cut off."""
@@ -263,6 +290,11 @@ class Lab:
 
         wait_for("every node to have every entry", is_settled)
 
+    def leave_site_a_alone(self) -> None:
+        self.run("verify", "--wait", 60)
+        self.run("lab", "kill", "b")
+        wait_for("the grant", lambda: self.call("/v1/status")[1]["grant"] == "a")
+
     def answers(self) -> list[Json]:
         """Asks everything that the ledger can tell, and sends every decided ID again."""
         answers = []
@@ -314,38 +346,41 @@ class Lab:
         for archive, folders in archives.items():
             self.pack(archive, [*CLUSTER_FILES, *folders])
         self.run("lab", "start", "all")
+        if (self.dir / "standby").exists():
+            self.run("lab", "start", "standby")
         (self.dir / "answers.json").write_text(json.dumps(self.answers(), indent=1))
         for archive in archives:
             self.pack(archive, ["answers.json"])
-            subprocess.run(["xz", "-9", "-T1", archive], check=True)
+            compress(archive)
+
+
+def compress(archive: Path) -> None:
+    subprocess.run(["xz", "-9", "-T1", archive], check=True)
 
 
 @contextlib.contextmanager
-def new_lab(program: Path, *options: object) -> Iterator[Lab]:
+def empty_lab(program: Path) -> Iterator[Lab]:
     lab = Lab(program, Path(tempfile.mkdtemp()) / "lab")
+    lab.dir.mkdir()
     try:
-        lab.create(*options)
-        for _ in range(2):
-            lab.do_business()
-            lab.run("backup", "take", "--to", lab.dir / "backups")
         yield lab
     finally:
         lab.run("lab", "down")
         shutil.rmtree(lab.dir.parent)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("program", type=Path)
-    parser.add_argument("out", type=Path)
-    parser.add_argument("--only-backups", action="store_true", help="its data need not open")
-    args = parser.parse_args()
-    program, out = args.program.resolve(), args.out.resolve()
-    out.mkdir()
+@contextlib.contextmanager
+def new_lab(program: Path, *options: object) -> Iterator[Lab]:
+    with empty_lab(program) as lab:
+        lab.create(*options)
+        for _ in range(2):
+            lab.do_business()
+            lab.run("backup", "take", "--to", lab.dir / "backups")
+        yield lab
+
+
+def freeze_young_and_seasoned(program: Path, out: Path) -> None:
     with new_lab(program, "--partitions", 3) as lab:
-        if args.only_backups:
-            lab.freeze({out / "backups.tar": ["backups"]})
-            return
         lab.freeze({out / "backups.tar": ["backups"], out / "young.tar": ["nodes"]})
 
         lab.run("lab", "restore", "--from", lab.dir / "backups")
@@ -358,12 +393,61 @@ def main() -> None:
         lab.let_the_logs_settle()
         lab.freeze({out / "seasoned.tar": ["nodes"]})
 
+
+def freeze_offloaded(program: Path, out: Path) -> None:
     with new_lab(program, "--partitions", 1, "--keep-local", "1MB") as lab:
         lab.move_history_to_the_stores()
         lab.do_business()
         lab.run("backup", "take", "--to", lab.dir / "backups")
         lab.note_the_objects()
         lab.freeze({out / "offloaded.tar": ["nodes", "backups", "object-stores", "objects.json"]})
+
+
+def freeze_witnessed(program: Path, out: Path) -> None:
+    with new_lab(program, "--partitions", 2) as lab:
+        lab.leave_site_a_alone()
+        lab.do_business()
+        lab.settle_and_seal()
+        lab.freeze({out / "witnessed.tar": ["nodes", *COMMAND_FILES]})
+
+
+def freeze_standby(program: Path, out: Path) -> None:
+    with new_lab(program, "--partitions", 2) as lab:
+        # This makes the standby, which takes the operator's prolonged certificate with it.
+        lab.run("lab", "up", "--standby")
+        lab.prolong_nodes()
+        lab.do_business()
+        time.sleep(2)  # The audit log notes some acts after their answers.
+        lab.run("lab", "up")  # It returns once the standby has a new cut.
+        lab.freeze({out / "standby.tar": ["standby"]})
+
+
+def freeze_relay(program: Path, out: Path) -> None:
+    messages = {"payment": "<Document>Zo\u00eb</Document>", "recall.1": "<Document/>", "long": "x" * 60_000}
+    with empty_lab(program) as lab:
+        lab.run("lab", "up", "--sample", 10, "--iso20022")
+        relay = json.loads((lab.dir / "iso20022.json").read_text())["relays"][0]
+        with contextlib.closing(lab.connect(relay, "members/1")) as connection:
+            for key, body in messages.items():
+                connection.request("PUT", f"/v1/messages/{key}?to=2", body.encode())
+                response = connection.getresponse()
+                assert response.status // 100 == 2, response.read()
+                response.read()
+        lab.run("lab", "kill", "relays")
+        (lab.dir / "messages.json").write_text(json.dumps(messages))
+        lab.pack(out / "relay.tar", ["iso20022/relay-a", "messages.json"])
+        compress(out / "relay.tar")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path)
+    parser.add_argument("out", type=Path)
+    args = parser.parse_args()
+    args.out.mkdir()
+    parts = [freeze_young_and_seasoned, freeze_offloaded, freeze_witnessed, freeze_standby, freeze_relay]
+    with ThreadPoolExecutor(len(parts)) as pool:
+        list(pool.map(lambda freeze: freeze(args.program.resolve(), args.out.resolve()), parts))
 
 
 if __name__ == "__main__":

@@ -302,6 +302,31 @@ mod tests {
         store.put(envelope, body.into(), 3 * u64::from(OVERHEAD_BYTES)).await.unwrap()
     }
 
+    /// testing/frozen/README.md describes the archives.
+    #[tokio::test]
+    async fn the_messages_of_every_frozen_release_are_served_whole() {
+        let frozen = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/frozen");
+        let releases = std::fs::read_dir(frozen).unwrap().map(|it| it.unwrap().path());
+        let archives: Vec<_> =
+            releases.map(|it| it.join("relay.tar.xz")).filter(|it| it.exists()).collect();
+        assert!(!archives.is_empty());
+        for archive in archives {
+            let directory = tempfile::tempdir().unwrap();
+            let mut tar = std::process::Command::new("tar");
+            assert!(
+                tar.arg("-xf").arg(archive).current_dir(&directory).status().unwrap().success()
+            );
+            let messages = std::fs::read(directory.path().join("messages.json")).unwrap();
+            let messages: BTreeMap<String, String> = serde_json::from_slice(&messages).unwrap();
+            let store = Store::open(&directory.path().join("iso20022/relay-a")).unwrap();
+            assert!(!messages.is_empty());
+            for (key, body) in messages {
+                let found = store.get(member(1), key).await.unwrap();
+                assert_eq!(found, Some((member(2), body.into_bytes())));
+            }
+        }
+    }
+
     #[tokio::test]
     async fn a_senders_first_write_wins_and_its_quota_is_freed_by_expiry() {
         let directory = tempfile::tempdir().unwrap();

@@ -8,6 +8,7 @@ use std::process::Command;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use config::Cluster;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use service::Caller;
 
@@ -32,14 +33,21 @@ pub fn thaw(archive: impl AsRef<Path>) -> TestDir {
     dir
 }
 
+fn read_json<T: DeserializeOwned>(dir: &TestDir, file: &str) -> T {
+    serde_json::from_slice(&fs::read(dir.path().join(file)).unwrap()).unwrap()
+}
+
 /// A later release may add fields to an answer, and reword its message. The tests themselves end the
-/// eviction in the policy. Nothing else may change.
+/// eviction in the policy. A new ledger stamps the two-person rule anew, and has no standby. Nothing else may change.
 fn keeps(now: &Value, then: &Value) -> bool {
     match (now, then) {
-        (Value::Object(now), Value::Object(then)) => then.iter().all(|(name, then)| {
-            ["message", "evicted"].contains(&name.as_str())
-                || now.get(name).is_some_and(|now| keeps(now, then))
-        }),
+        (Value::Object(now), Value::Object(then)) => {
+            then.iter().all(|(name, then)| match name.as_str() {
+                "message" | "evicted" | "standby" | "saved_at_standby" => true,
+                "two_person" => now.get(name).is_some_and(|now| now["is_on"] == then["is_on"]),
+                _ => now.get(name).is_some_and(|now| keeps(now, then)),
+            })
+        }
         (Value::Array(now), Value::Array(then)) => {
             now.len() == then.len() && now.iter().zip(then).all(|(now, then)| keeps(now, then))
         }
@@ -49,8 +57,12 @@ fn keeps(now: &Value, then: &Value) -> bool {
 
 /// Asks everything that the earlier release was asked, and has the replicas compared.
 fn expect_the_frozen_answers(dir: &TestDir, node: &str, own_acts: &[&str]) {
-    let (cluster, answers) = (dir.cluster(), fs::read(dir.path().join("answers.json")).unwrap());
-    let answers: Vec<Value> = serde_json::from_slice(&answers).unwrap();
+    expect_the_frozen_answers_from(dir, "lab.json", node, own_acts);
+}
+
+fn expect_the_frozen_answers_from(dir: &TestDir, file: &str, node: &str, own_acts: &[&str]) {
+    let cluster = Cluster::load(&dir.path().join(file)).unwrap();
+    let answers: Vec<Value> = read_json(dir, "answers.json");
     let (pages, others): (Vec<_>, Vec<_>) = answers.iter().partition(|it| feed_of(it).is_some());
     for feed in pages.chunk_by(|one, next| feed_of(one) == feed_of(next)) {
         (0..feed.len()).for_each(|first| expect_the_rest_of_a_feed(&cluster, node, &feed[first..]));
@@ -71,19 +83,21 @@ fn expect_the_frozen_answers(dir: &TestDir, node: &str, own_acts: &[&str]) {
     };
     assert_eq!(read(1).0, 200);
     assert_eq!(read(3).1["reason"], "certificate_revoked");
-    dir.succeed("verify --cluster lab.json");
+    dir.succeed(&format!("verify --cluster {file}"));
 }
 
 /// The audit log goes on with the switch to this release's rules, and then with what these tests do to the ledger.
 fn leave_out_the_tests_own_acts(now: &mut Value, then: &Value, own_acts: &[&str]) {
     let frozen = then["entries"].as_array().unwrap();
     let added = now["entries"].as_array_mut().unwrap().split_off(frozen.len());
-    if added.is_empty() {
-        return assert_eq!(frozen.len(), service::AUDIT_PAGE_MAX as usize, "the switch is missing");
+    // A ledger of rules 9 or later, which alone have caps, switches only when an operator says so.
+    let switches = !frozen.iter().any(|entry| entry["action"] == "set_cap");
+    if switches && frozen.len() < service::AUDIT_PAGE_MAX as usize {
+        let switch = added.first().expect("the switch is missing");
+        assert_eq!([&switch["action"], &switch["operator"]], ["upgrade", "meridian"], "{added:?}");
     }
     let had_rules_4 = frozen.last().is_some_and(|entry| entry["recorded_at"].is_string());
-    assert_eq!([&added[0]["action"], &added[0]["operator"]], ["upgrade", "meridian"], "{added:?}");
-    for (place, entry) in added.iter().enumerate().skip(1) {
+    for (place, entry) in added.iter().enumerate().skip(switches.into()) {
         let is_repeat = added[..place].iter().any(|earlier| earlier["what"] == entry["what"]);
         let is_own = own_acts.contains(&entry["action"].as_str().unwrap());
         // What earlier rules could not record is recorded now, if the policy or the cluster file shows it.
@@ -98,8 +112,7 @@ fn leave_out_the_tests_own_acts(now: &mut Value, then: &Value, own_acts: &[&str]
 
 /// A backup cannot have the note of its own end. It has that of its beginning only if that came before its cut.
 fn leave_out_the_notes_of_the_last_backup(dir: &TestDir) {
-    let file = dir.path().join("answers.json");
-    let mut answers: Vec<Value> = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    let mut answers: Vec<Value> = read_json(dir, "answers.json");
     let audit = &mut answers.iter_mut().find(|it| it["path"] == "/v1/audit").unwrap()["answer"];
     let entries = audit["entries"].as_array_mut().unwrap();
     entries.pop_if(|last| last["action"] == "finish_backup");
@@ -108,7 +121,7 @@ fn leave_out_the_notes_of_the_last_backup(dir: &TestDir) {
     let has_beginning = now["entries"][entries.len() - 1]["action"] == "backup";
     entries.pop_if(|last| last["action"] == "backup" && !has_beginning);
     audit["next"] = entries.last().unwrap()["number"].clone();
-    fs::write(file, json!(answers).to_string()).unwrap();
+    fs::write(dir.path().join("answers.json"), json!(answers).to_string()).unwrap();
 }
 
 fn feed_of(frozen: &Value) -> Option<&str> {
@@ -201,6 +214,41 @@ fn a_site_can_be_recovered_from_data_on_which_this_release_has_never_run() {
 }
 
 #[test]
+fn what_only_the_witness_has_is_recovered_and_stays_settled_and_sealed() {
+    for dir in every("witnessed") {
+        dir.succeed("lab wipe a --dir .");
+        dir.lab().migrate().unwrap();
+        let report = dir.succeed("recover --lost a --yes --timeout 60 --cluster lab.json");
+        assert_eq!(report["may_lose_transfers"], false);
+        dir.succeed("lab up --dir .");
+        expect_the_frozen_answers(&dir, "a1", &["recover", "revoke"]);
+
+        for (words, then) in read_json::<BTreeMap<String, Value>>(&dir, "commands.json") {
+            let now = dir.succeed(&format!("{words} --cluster lab.json"));
+            assert!(keeps(&now, &then), "{words}: {now:#}\nwas {then:#}");
+        }
+    }
+}
+
+#[test]
+fn a_standby_is_promoted_with_every_answer() {
+    const FAR: &str = "standby/lab.json";
+    for dir in every("standby") {
+        dir.lab().standby().unwrap().move_to_free_ports().unwrap();
+        // The promotion calls the old ledger, to see that it is stopped.
+        let mut far: Value = read_json(&dir, FAR);
+        for node in far["follows"]["ledger"]["nodes"].as_array_mut().unwrap() {
+            let moved = dir.cluster().node(node["name"].as_str().unwrap()).unwrap().clone();
+            (node["api"], node["peer"]) = (moved.api.into(), moved.peer.into());
+        }
+        fs::write(dir.path().join(FAR), far.to_string()).unwrap();
+
+        dir.succeed(&format!("standby promote --stopped a,b --yes --cluster {FAR}"));
+        expect_the_frozen_answers_from(&dir, FAR, "b1", &["promote", "revoke"]);
+    }
+}
+
+#[test]
 fn a_backup_is_restored_whole_and_its_directory_takes_the_next() {
     for dir in every("backups") {
         let is_signed = !dir.succeed("backup list backups")[0]["signer"].is_null();
@@ -226,8 +274,7 @@ fn a_backup_is_restored_whole_and_its_directory_takes_the_next() {
 #[test]
 fn history_that_has_left_the_disks_is_read_from_the_earlier_releases_objects() {
     for dir in every("offloaded") {
-        let digests = fs::read(dir.path().join("objects.json")).unwrap();
-        let digests: BTreeMap<String, String> = serde_json::from_slice(&digests).unwrap();
+        let digests: BTreeMap<String, String> = read_json(&dir, "objects.json");
         assert!(!digests.is_empty());
         for (name, frozen) in digests {
             dir.succeed(&format!("backup upload backups --object {name} --cluster lab.json"));
