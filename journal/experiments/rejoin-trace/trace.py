@@ -38,7 +38,9 @@ def sizes(lab: str) -> Counter[str]:
         parts = Path(folder).relative_to(lab).parts
         kind = next((it for it in parts if it in ("log", "wal", "fallback", "checkpoints")), None)
         site = next((it[0] for it in parts if it in ("a1", "a2", "a3", "b1", "b2", "b3", "witness")), None)
-        for name in files if kind and site else ():
+        if kind is None or site is None:
+            continue
+        for name in files:
             with contextlib.suppress(OSError):
                 total[f"{site}.{kind[:3]}"] += os.stat(f"{folder}/{name}").st_size
     return total
@@ -61,7 +63,8 @@ def counters() -> list[int]:
 
 
 def main() -> None:
-    lab, times = sys.argv[1], []
+    lab = sys.argv[1]
+    times: list[float] = []
     threading.Thread(target=probe, args=(lab + ".probe", times), daemon=True).start()
     command = subprocess.Popen(sys.argv[2:])
     before, counted, held = threads(lab), counters(), sizes(lab)

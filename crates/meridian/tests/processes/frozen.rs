@@ -38,16 +38,13 @@ fn read_json<T: DeserializeOwned>(dir: &TestDir, file: &str) -> T {
 }
 
 /// A later release may add fields to an answer, and reword its message. The tests themselves end the
-/// eviction in the policy. A new ledger stamps the two-person rule anew, and has no standby. Nothing else may change.
+/// eviction in the policy. Nothing else may change.
 fn keeps(now: &Value, then: &Value) -> bool {
     match (now, then) {
-        (Value::Object(now), Value::Object(then)) => {
-            then.iter().all(|(name, then)| match name.as_str() {
-                "message" | "evicted" | "standby" | "saved_at_standby" => true,
-                "two_person" => now.get(name).is_some_and(|now| now["is_on"] == then["is_on"]),
-                _ => now.get(name).is_some_and(|now| keeps(now, then)),
-            })
-        }
+        (Value::Object(now), Value::Object(then)) => then.iter().all(|(name, then)| {
+            ["message", "evicted"].contains(&name.as_str())
+                || now.get(name).is_some_and(|now| keeps(now, then))
+        }),
         (Value::Array(now), Value::Array(then)) => {
             now.len() == then.len() && now.iter().zip(then).all(|(now, then)| keeps(now, then))
         }
@@ -62,7 +59,10 @@ fn expect_the_frozen_answers(dir: &TestDir, node: &str, own_acts: &[&str]) {
 
 fn expect_the_frozen_answers_from(dir: &TestDir, file: &str, node: &str, own_acts: &[&str]) {
     let cluster = Cluster::load(&dir.path().join(file)).unwrap();
-    let answers: Vec<Value> = read_json(dir, "answers.json");
+    let mut answers: Vec<Value> = read_json(dir, "answers.json");
+    if own_acts.iter().any(|act| ["restore", "recover", "promote"].contains(act)) {
+        answers.iter_mut().for_each(leave_out_what_ends_with_its_ledger);
+    }
     let (pages, others): (Vec<_>, Vec<_>) = answers.iter().partition(|it| feed_of(it).is_some());
     for feed in pages.chunk_by(|one, next| feed_of(one) == feed_of(next)) {
         (0..feed.len()).for_each(|first| expect_the_rest_of_a_feed(&cluster, node, &feed[first..]));
@@ -84,6 +84,15 @@ fn expect_the_frozen_answers_from(dir: &TestDir, file: &str, node: &str, own_act
     assert_eq!(read(1).0, 200);
     assert_eq!(read(3).1["reason"], "certificate_revoked");
     dir.succeed(&format!("verify --cluster {file}"));
+}
+
+/// A new ledger has no standby, and stamps the two-person rule anew.
+fn leave_out_what_ends_with_its_ledger(frozen: &mut Value) {
+    let answer = frozen["answer"].as_object_mut().unwrap();
+    answer.retain(|name, _| !["standby", "saved_at_standby"].contains(&name.as_str()));
+    if let Some(rule) = answer.get_mut("two_person") {
+        *rule = json!({ "is_on": rule["is_on"] });
+    }
 }
 
 /// The audit log goes on with the switch to this release's rules, and then with what these tests do to the ledger.
