@@ -86,10 +86,11 @@ fn expect_the_frozen_answers_from(dir: &TestDir, file: &str, node: &str, own_act
     dir.succeed(&format!("verify --cluster {file}"));
 }
 
-/// A new ledger has no standby, and stamps the two-person rule anew.
+/// A new ledger has no standby and no backup yet, and stamps the two-person rule anew.
 fn leave_out_what_ends_with_its_ledger(frozen: &mut Value) {
     let answer = frozen["answer"].as_object_mut().unwrap();
-    answer.retain(|name, _| !["standby", "saved_at_standby"].contains(&name.as_str()));
+    answer
+        .retain(|name, _| !["standby", "saved_at_standby", "last_backup"].contains(&name.as_str()));
     if let Some(rule) = answer.get_mut("two_person") {
         *rule = json!({ "is_on": rule["is_on"] });
     }
