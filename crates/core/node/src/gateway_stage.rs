@@ -136,6 +136,11 @@ impl GatewayStage {
         !self.responses.is_empty() && !self.is_held_up()
     }
 
+    /// Whether this site serves alone, so that each commit waits for the witness.
+    pub fn serves_alone(&self) -> bool {
+        !self.gateway.witness_delay().is_zero()
+    }
+
     /// The calls that should be refused before they reach this stage, as of the last poll.
     pub fn full_queues(&mut self) -> FullQueues {
         self.gateway.full_queues(&self.config, self.outbox.now)

@@ -6,7 +6,8 @@
 //! if nothing arrives in it, so a thread whose rounds are far apart does without it.
 //!
 //! Each round's calls also wake execution, and go to the leader in a packet of their own. So the interval is
-//! longer while many calls are running. Replies come in batches already, and end the sleep.
+//! longer while many calls are running. Replies come in batches already, and end the sleep. A site that serves
+//! alone keeps the short interval, because the round trip to the witness leaves it no time to spare.
 
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -26,13 +27,13 @@ struct Round {
     began: Instant,
     /// Whether it began soon after the short interval of the one before had ended, or sooner.
     is_busy: bool,
-    running_calls: usize,
+    is_long: bool,
     has_replies: bool,
 }
 
 impl Round {
     fn len(&self) -> Duration {
-        match (self.running_calls >= MANY_CALLS, self.is_busy) {
+        match (self.is_long, self.is_busy) {
             (true, _) => LONG,
             (false, true) => SHORT,
             (false, false) => Duration::ZERO,
@@ -43,7 +44,7 @@ impl Round {
 impl BatchInterval {
     pub fn new() -> Self {
         let round =
-            Round { began: Instant::now(), is_busy: false, running_calls: 0, has_replies: false };
+            Round { began: Instant::now(), is_busy: false, is_long: false, has_replies: false };
         Self { round: round.into(), replies: Condvar::new() }
     }
 
@@ -61,8 +62,8 @@ impl BatchInterval {
         }
     }
 
-    pub fn note_running_calls(&self, count: usize) {
-        self.lock().running_calls = count;
+    pub fn note_load(&self, running_calls: usize, serves_alone: bool) {
+        self.lock().is_long = running_calls >= MANY_CALLS && !serves_alone;
     }
 
     /// Ends the thread's sleep, or keeps it from the next one.
@@ -89,19 +90,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_few_calls_never_meet_the_long_interval() {
-        let len = |is_busy, running_calls| {
-            Round { began: Instant::now(), is_busy, running_calls, has_replies: false }.len()
+    fn neither_a_few_calls_nor_a_lone_site_meet_the_long_interval() {
+        let idle_and_busy = |running_calls, serves_alone| {
+            [false, true].map(|is_busy| {
+                let interval = BatchInterval::new();
+                interval.note_load(running_calls, serves_alone);
+                interval.lock().is_busy = is_busy;
+                interval.lock().len()
+            })
         };
-        assert_eq!([len(false, 1), len(true, 1)], [Duration::ZERO, SHORT]);
-        assert_eq!([len(false, MANY_CALLS), len(true, MANY_CALLS)], [LONG; 2]);
+        assert_eq!(idle_and_busy(1, false), [Duration::ZERO, SHORT]);
+        assert_eq!(idle_and_busy(MANY_CALLS, true), [Duration::ZERO, SHORT]);
+        assert_eq!(idle_and_busy(MANY_CALLS, false), [LONG; 2]);
     }
 
     #[test]
     fn replies_end_a_sleep_whether_they_come_before_it_or_in_it() {
         for come_before in [true, false] {
             let interval = Arc::new(BatchInterval::new());
-            interval.note_running_calls(MANY_CALLS);
+            interval.note_load(MANY_CALLS, false);
             interval.lock().began += Duration::from_secs(3600);
             if come_before {
                 interval.note_replies();

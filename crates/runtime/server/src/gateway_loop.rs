@@ -86,7 +86,7 @@ impl Gateway {
             self.interval.forget_replies();
             let mut turns = self.turns.lock().expect("a panic ends the process");
             turns.turn();
-            self.interval.note_running_calls(turns.responders.len());
+            self.interval.note_load(turns.responders.len(), turns.stage.serves_alone());
             Poll::Pending
         })
     }
@@ -98,7 +98,7 @@ impl Gateway {
             Some(Ok(mut turns)) => {
                 self.inboxes.gateway.push_quietly(GatewayWork::Batch(batch));
                 if turns.turn() {
-                    self.interval.note_running_calls(turns.responders.len());
+                    self.interval.note_load(turns.responders.len(), turns.stage.serves_alone());
                     self.interval.note_replies();
                 }
             }
