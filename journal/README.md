@@ -760,6 +760,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-1413](bugs/liveness-1413-a-rejoin-with-payments-did-not-finish.md) | A rejoin with payments did not finish | Fixed |
 | [liveness-1531](bugs/liveness-1531-a-lone-site-ran-too-few-calls.md) | A lone site ran too few calls at a time | Fixed |
 | [liveness-1532](bugs/liveness-1532-a-live-feed-stayed-with-a-former-replica.md) | A live feed could stay with a replica that no longer answered | Fixed |
+| [liveness-1901](bugs/liveness-1901-feeds-fall-behind-on-starved-machines.md) | Feeds fall behind on starved machines, and prompt holds expire | Open |
 | [storage-1364](bugs/storage-1364-a-checkpoint-without-its-receipt.md) | A replica that was moving away took a checkpoint without its receipt | The check was wrong |
 | [liveness-1365](bugs/liveness-1365-commands-past-the-bound-on-unstable-epochs.md) | Commands were logged past the bound on unstable epochs | Fixed |
 | [ledger-1366](bugs/ledger-1366-a-settlement-time-before-its-transfer.md) | A settlement time was 45 ms before its transfer was sent | Fixed |
