@@ -18,6 +18,7 @@
 //! | `fallback` | the older copy that a replica keeps while its site catches up |
 //! | `witness_entries` | how the survivors get the entries that a lone site has left with the witness |
 //! | `standby` | how the survivors go on from a standby's cut, if that is later |
+//! | `lineage` | whether an earlier cut is part of the survivors' history |
 //! | `plan` | which logs are kept, which copies are given up, and who votes |
 //! | `risk` | whether the lost machines may have acknowledged a transfer that no survivor has |
 //! | `procedure` | the order of the steps, which makes the command safe to kill and to run again |
@@ -26,6 +27,7 @@
 mod doubt;
 mod epochs;
 mod fallback;
+mod lineage;
 mod plan;
 mod procedure;
 mod risk;
@@ -39,6 +41,7 @@ mod witness_entries;
 pub use doubt::{Doubt, Said};
 pub use epochs::Epochs;
 pub use fallback::Fallback;
+pub use lineage::CutPart;
 pub use plan::{Operator, Plan, Refusal, Roster};
 pub use procedure::{Machines, Outcome, Stop, recover};
 pub use risk::{Reason, Risk};

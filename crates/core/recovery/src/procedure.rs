@@ -188,7 +188,9 @@ fn make_plan<M: Machines>(
     };
     let standby = machines.standby_cut(roster.ledger).map_err(Stop::Failed)?;
     let plan = plan_with(Answers::new())?;
-    if let Some(cut) = standby.filter(|&cut| plan.is_behind(cut)) {
+    if let Some(cut) = standby
+        && needs_cut(machines, roster, &plan, &cut)?
+    {
         return plan.with_standby(cut, a_loss, roster, folders).map_err(Stop::Refused);
     }
     let Some(doubt) = plan.doubt else { return Ok(plan) };
@@ -202,6 +204,21 @@ fn make_plan<M: Machines>(
     let mut plan = plan_with(binding_answers(&in_doubt, |key, it| machines.said(key, it)))?;
     plan.in_doubt = in_doubt;
     Ok(plan)
+}
+
+/// A plan does without the standby only if the survivors prove that they have its cut, or if it admits a loss of any age.
+fn needs_cut<M: Machines>(
+    machines: &mut M,
+    roster: &Roster,
+    plan: &Plan,
+    cut: &StandbyCut,
+) -> Result<bool, Stop<M::Error>> {
+    if plan.is_behind(cut) {
+        return Ok(true);
+    }
+    let names = Vec::from_iter(plan.survivors.keys().filter(|it| !roster.is_witness(it)).cloned());
+    let answers = machines.perform(&names, &Step::FindCut(cut.clone())).map_err(Stop::Failed)?;
+    plan.yields_to(cut, cut.lineage(&answers)).map_err(Stop::Refused)
 }
 
 /// The survivors of another run are sealed, so they answer no call and look like dead machines.

@@ -15,15 +15,18 @@ use replication::offline::{DiskSummary, LogSummary, NodeSet};
 use replication::{Applied, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::Lineage;
 use crate::plan::Survivors;
-use crate::{Epochs, Folder, Folders, Plan, Reason, Refusal, Risk, Roster};
+use crate::{CutPart, Epochs, Folder, Folders, Plan, Reason, Refusal, Risk, Roster};
 
 /// The newest cut that a standby has.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct StandbyCut {
     pub epoch: Epoch,
     /// As in [`Risk::since`].
     pub since: Option<u64>,
+    /// By partition.
+    pub parts: Vec<CutPart>,
 }
 
 /// The part of a replica's archive that its checkpoint confirms.
@@ -88,10 +91,25 @@ impl Plan {
 
     /// Whether the cut has anything that this plan could lose or change. A plan without a risk keeps all its
     /// epochs as they were answered, so only a later epoch shows that it has understated its risk.
-    pub(crate) fn is_behind(&self, cut: StandbyCut) -> bool {
+    pub(crate) fn is_behind(&self, cut: &StandbyCut) -> bool {
         match self.risk {
             Some(_) => cut.epoch > self.certain,
             None => cut.epoch > self.last && !self.awaits_witness_entries,
+        }
+    }
+
+    /// Whether a plan that is not behind the cut must go on from it all the same. Fails if neither choice is safe.
+    pub(crate) fn yields_to(&self, cut: &StandbyCut, lineage: Lineage) -> Result<bool, Refusal> {
+        let stable = self.start.topology.log_cuts().last().map_or(0, |it| it.stable_epoch);
+        match (lineage, &self.risk) {
+            (Lineage::Same, _) => Ok(false),
+            (Lineage::Other, _) => Err(Refusal::StandbyOfOtherHistory),
+            // The receipts may be among those entries, and the real plan asks again.
+            _ if self.awaits_witness_entries => Ok(false),
+            // No receipt can prove an epoch that is to be executed again. What follows it is within the announced time.
+            (_, Some(_)) if cut.epoch.0 > stable => Ok(true),
+            (_, Some(Risk { since: None, .. })) => Ok(false),
+            _ => Err(Refusal::StandbyUnproved),
         }
     }
 

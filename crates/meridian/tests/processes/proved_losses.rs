@@ -239,6 +239,28 @@ fn a_standby_stops_a_ledger_that_has_resumed_without_it_and_overtaken_it() {
 }
 
 #[test]
+fn a_recovery_notices_that_the_survivors_have_overtaken_the_standby_in_another_history() {
+    let (dir, mut id) = (resume_without_the_standby(), 20);
+    let dry_run = || {
+        let words = "recover --announce-loss --standby standby/lab.json --dry-run";
+        dir.spawn(&format!("{words} --cluster lab.json")).finish().1
+    };
+    while dry_run()["from_standby"] == true {
+        for _ in 0..20 {
+            pay(&dir, id, [1, 2], 1);
+            id += 1;
+        }
+    }
+    lab(&dir, &["kill all"]);
+    let words = "recover --lost a --standby standby/lab.json --dry-run --cluster lab.json";
+    let (status, report) = dir.spawn(words).finish();
+    assert!(
+        status == Some(1) && report.to_string().contains("the standby has another history"),
+        "the recovery has overlooked the standby's payment: {report}"
+    );
+}
+
+#[test]
 fn a_record_that_has_rotted_on_every_replica_makes_the_standby_wait_and_stops_no_ledger() {
     let dir = start_lab_with_a_standby();
     dir.lab().await_standby().unwrap();
@@ -279,31 +301,4 @@ fn start_lab_with_a_standby() -> TestDir {
     fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
     lab(&dir, &["up --accounts accounts.csv --partitions 2 --standby"]);
     dir
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the recovery has overlooked the standby's payment")]
-    fn a_recovery_notices_that_the_survivors_have_overtaken_the_standby_in_another_history() {
-        let (dir, mut id) = (resume_without_the_standby(), 20);
-        let dry_run = || {
-            let words = "recover --announce-loss --standby standby/lab.json --dry-run";
-            dir.spawn(&format!("{words} --cluster lab.json")).finish().1
-        };
-        while dry_run()["from_standby"] == true {
-            for _ in 0..20 {
-                pay(&dir, id, [1, 2], 1);
-                id += 1;
-            }
-        }
-        lab(&dir, &["kill all"]);
-        let words = "recover --lost a --standby standby/lab.json --dry-run --cluster lab.json";
-        let (_, report) = dir.spawn(words).finish();
-        assert!(
-            report["may_lose_transfers"] != false,
-            "the recovery has overlooked the standby's payment"
-        );
-    }
 }

@@ -2,7 +2,9 @@
 
 use std::fs;
 
+use backup::standby::position_in;
 use config::Cluster;
+use ledger::{ArchiveDigest, PartitionId};
 use serde_json::{Value, json};
 use service::Caller;
 
@@ -81,6 +83,49 @@ fn a_standby_that_is_behind_the_survivors_costs_a_recovery_nothing() {
         (&json!(true), &json!(false))
     );
     assert!(was_settled(&dir, 1));
+}
+
+fn lose_nothing_without_site_a(dir: &TestDir) {
+    assert!(!was_settled(dir, 2));
+    dir.succeed("verify --cluster lab.json --wait 60");
+    lab(dir, &["kill all"]);
+    let report = recover(dir);
+    let verdict = (&report["may_lose_transfers"], &report["from_standby"]);
+    assert_eq!(verdict, (&json!(false), &json!(false)), "{report}");
+    assert!(was_settled(dir, 2));
+}
+
+#[test]
+fn survivors_whose_receipts_prove_the_standbys_cut_lose_nothing() {
+    let dir = start_lab(3);
+    lab(&dir, &["up --standby"]);
+    assert!(!was_settled(&dir, 1));
+    dir.lab().await_standby().unwrap();
+    lab(&dir, &["kill standby"]);
+    lose_nothing_without_site_a(&dir);
+}
+
+/// So many openings make a checkpoint due, and the logs then begin after the cut.
+#[test]
+fn survivors_whose_archives_prove_the_standbys_cut_lose_nothing() {
+    let dir = start_lab(1);
+    lab(&dir, &["up --standby", "kill standby"]);
+    let cut_on = |name| position_in(&far(&dir).node(name).unwrap().data).unwrap().0;
+    let cut = SITE_A.into_iter().filter_map(cut_on).max_by_key(|it| it.epoch).unwrap();
+    let rows = String::from_iter((10_000..2_000_000).map(|account| format!("{account},7,5,0\n")));
+    let accounts = format!("account,member,opening_balance,overdraft_limit\n{rows}");
+    fs::write(dir.path().join("more.csv"), accounts).unwrap();
+    dir.succeed("accounts import more.csv --cluster lab.json");
+
+    let (cluster, part) = (dir.cluster(), cut.partitions[0]);
+    let continues = |node: &config::Node, digest| {
+        let earlier = (part.archive_end, digest);
+        store::offline::continues(&node.data, PartitionId(0), cut.epoch, earlier).unwrap()
+    };
+    until(|| cluster.data_nodes().all(|node| continues(node, part.archive_digest).is_some()));
+    let other = ArchiveDigest(part.archive_digest.0 ^ 1);
+    assert_eq!(continues(cluster.node("b1").unwrap(), other), Some(false));
+    lose_nothing_without_site_a(&dir);
 }
 
 /// The survivors have checkpoints, and have deleted their oldest records.

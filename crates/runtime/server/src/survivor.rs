@@ -56,6 +56,18 @@ impl Survivor<'_> {
             folder.requests =
                 doubt.requests(self.name, &log, &store::offline::read_fallbacks(self.data)?);
         }
+        if let Step::FindCut(cut) = step {
+            let log = store::offline::read(self.data)?.log;
+            for (group, part) in cut.parts() {
+                let (partition, end) =
+                    (PartitionId(group.0), (part.archive_end, part.archive_digest));
+                let has_cut = match folder.digest_in(&log, group, cut.epoch) {
+                    Some(digest) => Some(digest == part.digest),
+                    None => store::offline::continues(self.data, partition, cut.epoch, end)?,
+                };
+                folder.has_cut.extend(has_cut.map(|it| (group, it)));
+            }
+        }
         if let Step::ReadSealed(reads) = step {
             let entries = store::offline::read_entries(self.data, reads)?;
             let pieces = entries.iter().map(|entries| SealedEntries::of(entries));
@@ -100,6 +112,7 @@ impl Survivor<'_> {
             Step::Inspect
             | Step::Probe
             | Step::ListRequests(_)
+            | Step::FindCut(_)
             | Step::ReadSealed(_)
             | Step::Start => Ok(()),
             Step::Extend { pieces, .. } => {

@@ -1,6 +1,6 @@
 //! Reads, seals and converts a data directory for a disaster recovery.
 //!
-//! A recovery reads no archive, so the time does not grow with the history. A conversion puts back
+//! A recovery reads no archive but what a standby lacks, so the time does not grow with the history. A conversion puts back
 //! the fallbacks that the plan names, adds one write to the log, deletes the checkpoints that the
 //! plan gives up, and then changes the directory's identity.
 
@@ -13,7 +13,7 @@ use std::path::Path;
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
-use ledger::{ArchiveOffset, Epoch, PartitionId, Watermark};
+use ledger::{ArchiveDigest, ArchiveOffset, Epoch, PartitionId, Watermark};
 use node::fallbacks::StoredFallback;
 use replication::disk::{Entry, LogRead, LogWrite, StoredLog};
 use replication::offline::{UpToDate, clearing};
@@ -21,12 +21,12 @@ use replication::{Applied, GroupId};
 
 pub use self::delivery::Incoming;
 pub use self::gap::{OpenGap, Unfilled};
-use crate::archive::{Archive, Segments};
+use crate::archive::{Archive, Segments, sound_records};
 use crate::checkpoint::{self, Stack};
 use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
 use crate::fallback;
-use crate::files::{checked, replace, sync_dir, with_checksum};
+use crate::files::{STEP_LEN, checked, replace, sync_dir, with_checksum};
 use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
 use crate::log::{Log, Reader, SEGMENT_LEN_MAX};
 use crate::owner::Owner;
@@ -126,6 +126,35 @@ pub fn read_fallbacks(dir: &Path) -> Result<Vec<StoredFallback>, Error> {
         }
     }
     Ok(whole)
+}
+
+/// Whether the checkpoint's archive continues one that had this end and digest after `epoch`. It is `None` if the
+/// checkpoint is earlier, or if the records in between cannot be read from this disk. Like [`read`], it changes nothing,
+/// and works while a node is using the directory.
+pub fn continues(
+    dir: &Path,
+    partition: PartitionId,
+    epoch: Epoch,
+    earlier: (ArchiveOffset, ArchiveDigest),
+) -> Result<Option<bool>, Error> {
+    let data_dir = DataDir::unlocked(dir);
+    let compare = || -> io::Result<_> {
+        let stack = Stack::open(&data_dir.checkpoints(), partition, None)?;
+        let Some(stack) = stack.filter(|it| it.header().epoch >= epoch) else { return Ok(None) };
+        let (segments, own_end) =
+            (Segments::open(data_dir.archive(partition))?, stack.header().archive_end);
+        let (mut end, mut digest) = earlier;
+        while end < own_end {
+            let bytes = segments.read(end.0..own_end.0.min(end.0 + STEP_LEN as u64));
+            let batch = sound_records(end, bytes.unwrap_or_default());
+            if batch.end() == end {
+                return Ok(None);
+            }
+            (end, digest) = (batch.end(), digest.after(&batch.bytes));
+        }
+        Ok(Some((end, digest) == (own_end, stack.image()?.archive_digest())))
+    };
+    retry_if(data_dir.is_in_use(), compare).map_err(|cause| reading_error(&data_dir, cause))
 }
 
 fn retry_if<T, E>(in_use: bool, read: impl Fn() -> Result<T, E>) -> Result<T, E> {

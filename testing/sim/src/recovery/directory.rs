@@ -94,7 +94,7 @@ impl World<'_> {
         step.check_cluster_file(self.machine(node).ledger)
             .map_err(|why| Failed::Step(node, why))?;
         match step {
-            Step::Inspect | Step::ListRequests(_) | Step::ReadSealed(_) => {}
+            Step::Inspect | Step::ListRequests(_) | Step::FindCut(_) | Step::ReadSealed(_) => {}
             Step::Extend { pieces, .. } => {
                 begin(self, Stage::Seal)?;
                 let contents = &mut self.machine_mut(node).disk.contents;

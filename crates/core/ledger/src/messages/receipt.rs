@@ -44,6 +44,11 @@ impl Receipt {
         self.checksums.traffic
     }
 
+    /// The partition's digest after this epoch.
+    pub fn digest(&self) -> ExecutionDigest {
+        self.checksums.digest
+    }
+
     /// The latest time in any partition's entry of this epoch. No settlement time of this epoch or of a
     /// later one is earlier.
     pub fn time(&self) -> Timestamp {

@@ -116,7 +116,8 @@ impl Access {
     /// Performs a step on all the named machines concurrently. It waits for every one of them, even
     /// if some fail.
     pub fn perform(&mut self, cluster: &Cluster, names: &[String], step: &Step) -> Result<Folders> {
-        self.is_untouched &= matches!(step, Step::Inspect | Step::ListRequests(_));
+        self.is_untouched &=
+            matches!(step, Step::Inspect | Step::ListRequests(_) | Step::FindCut(_));
         announce(step, names);
         let transport = &self.transport;
         let perform = |name: &String| {
@@ -143,6 +144,7 @@ fn announce(step: &Step, names: &[String]) {
         Step::Fence { .. } => "fencing",
         Step::Inspect => "reading the logs of",
         Step::ListRequests(_) => "reading the requests in doubt on",
+        Step::FindCut(_) => "looking for the standby's cut on",
         Step::Seal { .. } => "stopping and sealing",
         Step::ReadSealed(_) => "reading the lone site's entries on",
         Step::Extend { .. } => "adding them to the logs of",

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use backup::standby::{Exported, Found, Machines, Place, Step};
 use config::{Cluster, Loss};
-use recovery::{Piece, Plan, StandbyCut};
+use recovery::{CutPart, Piece, Plan, StandbyCut};
 use uuid::Uuid;
 
 use crate::commands::standby::{Access, time_text};
@@ -49,7 +49,12 @@ impl<'a> Standby<'a> {
         }
         let candidate = self.machines()?.candidate().context(UNUSABLE)?;
         let since = if let Loss::Since(since) = candidate.loss { Some(since) } else { None };
-        Ok(Some(StandbyCut { epoch: candidate.position.epoch, since }))
+        let parts = candidate.position.partitions.iter().map(|it| CutPart {
+            digest: it.digest,
+            archive_end: it.archive_end,
+            archive_digest: it.archive_digest,
+        });
+        Ok(Some(StandbyCut { epoch: candidate.position.epoch, since, parts: parts.collect() }))
     }
 
     /// One machine is enough. One that is out of reach may have had a later cut, and the verdict's time allows for that.
