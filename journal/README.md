@@ -312,6 +312,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1141 A promotion prepares every machine, and then converts them](decisions/1141-a-promotion-prepares-and-then-converts.md)
 - [1142 A planned move closes the ledger in its policy, and then takes a last cut](decisions/1142-a-planned-move-closes-the-ledger-first.md)
 - [1780 A recovery goes on from the standby's cut, if that is later](decisions/1780-a-recovery-goes-on-from-the-standbys-cut.md)
+- [1960 Survivors prove that a standby's cut is of their history](decisions/1960-survivors-prove-the-standbys-cut.md)
 - [1781 A standby carries a recovered ledger's signed word to the old site](decisions/1781-a-standby-carries-the-new-ledgers-word.md)
 - [1041 A recovery adds the witness's entries to the survivors' logs before it plans](decisions/1041-a-recovery-reads-the-witnesss-entries.md)
 
@@ -908,7 +909,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-1611](bugs/operations-1611-the-list-after-a-loss-lacked-stops-and-caps.md) | After a loss, the commands did not say to repeat stops of debits and caps | Fixed |
 | [operations-1613](bugs/operations-1613-a-members-settlement-did-not-add-up.md) | `settlement` told a member that the books do not add up | Fixed |
 | [operations-1650](bugs/operations-1650-a-promotion-left-the-operator-without-a-certificate.md) | A promotion left the operator without a valid certificate | Fixed |
-| [operations-1910](bugs/operations-1910-a-recovery-compares-only-the-standbys-epoch.md) | A recovery compares only the standby's epoch with the survivors' | Open |
+| [operations-1910](bugs/operations-1910-a-recovery-compares-only-the-standbys-epoch.md) | A recovery compares only the standby's epoch with the survivors' | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
