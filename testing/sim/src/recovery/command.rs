@@ -193,7 +193,9 @@ impl World<'_> {
                 | Refusal::DamagedPlan(_)
                 | Refusal::RivalOnLostMachine { .. }
                 | Refusal::FalsePlan(_)
-                | Refusal::FalseNumber(_)),
+                | Refusal::FalseNumber(_)
+                | Refusal::StandbyOfOtherHistory
+                | Refusal::StandbyUnproved),
             ) => {
                 return check!(false, "{why}");
             }
