@@ -1,6 +1,6 @@
 # 1930 A second reading of the changed tests and the rewritten manual
 
-A model that wrote none of the changes compared the tests and the manual with those of `c19ef49c`. It found no test that had become weaker, and no weaker promise.
+A model that wrote none of the changes compared the tests and the manual of `681575ca` with those of `c19ef49c`. It found no weaker promise. The table says what the changed tests no longer cover.
 That is by reading, unless a run is named. Its own changes to the tests are below, and it did not have them reread.
 
 ## Site B won a cut
@@ -22,6 +22,7 @@ The drill `recover` first cuts site B from the witness instead, and heals that l
 | The test of security-463 passes the backup's recoveries in by itself | Alone it would not notice a restore that left them out. `a_backup_carries_the_recoveries_of_its_ledger` does, on real processes |
 | The Go checker takes a promotion's exact time | Stricter. It also demands that the members are told no later one |
 | The frozen answers' comparison skips the standby's fields and the stamp of the two-person rule | No earlier sample has those fields, but a migration of version 9's could have changed them unnoticed. They are now skipped only for a new ledger |
+| The test of operations-1910 is no longer expected to fail | Stricter. It has the same steps, and demands the refusal |
 | The Go checker fails a run whose feeds were never read, and then lists no missing posting | As strict |
 | One plant about machines on trial now also removes a second defence | Its script catches the loss of both, and not of the first alone |
 
