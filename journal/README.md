@@ -380,6 +380,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1203 The redesigned node at full size, beside `aa855f65`](reports/1203-the-redesigned-node-at-full-size.md)
 - [1533 Confirmed payments at full size, with more CPU to spare](reports/1533-confirmed-payments-with-slack.md)
 - [1670 A rejoin, a rolling upgrade and confirmed payments at full size](reports/1670-rejoin-upgrade-and-payments-at-full-size.md)
+- [1890 The final figures of release 9](reports/1890-the-final-figures-of-release-9.md)
 - [1900 Confirmed payments, a site's return and twelve nodes, on separate machines](reports/1900-payments-on-separate-machines.md)
 - [1950 Every call timed, and release 8's programs against release 9](reports/1950-every-call-timed-and-release-8s-programs.md)
 
