@@ -402,6 +402,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1612 A whole day from the manual, and the cap under faults](reports/1612-a-day-and-the-cap-from-outside.md)
 - [1940 The ISO 20022 gateway from outside](reports/1940-the-iso-20022-gateway-from-outside.md)
 - [1653 A review of the changed tests, and three procedures from the manual](reports/1653-a-review-of-the-tests-and-the-manual.md)
+- [1840 The check of version 9's promises](reports/1840-the-check-of-version-9.md)
 
 ### Simulator runs
 
