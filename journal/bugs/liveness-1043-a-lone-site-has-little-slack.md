@@ -1,6 +1,6 @@
 # liveness-1043: A lone site's p99 passes 20 ms in some seconds
 
-**Status:** Open until the drill has been repeated at full rate. The wait for an epoch is shorter. Nothing is lost.
+**Status:** Open. [At full rate](../reports/1890-the-final-figures-of-release-9.md) `site-loss` now passes, with a p99 of 17 ms, but `link-cut` missed in two runs of three. Nothing is lost.
 
 **Found by:** The model that built the witness's store of entries, at full rate.
 
@@ -17,7 +17,7 @@
 In `aa855f65` a call's round trip to the witness ran beside its commit. Now the commit contains it, so all that comes before and after adds to those 10 ms. The largest part was the wait for an epoch.
 A leader [paces epochs](../decisions/190-pacing-epochs-and-wake-ups.md) by their turnaround, and took the way to the witness for load. It started one every 2 ms, and every 4 ms while few commands waited.
 
-**Fix.** The pace leaves out the round trip to the witness, and a lone site does not wait for more commands. The third row's 0.6 ms between epochs cost too much CPU: at 20,000 a second it gained nothing. So the least interval is 1 ms, which is about that of two sites. That final pace has not been timed.
+**Fix.** The pace leaves out the round trip to the witness, and a lone site does not wait for more commands. The third row's 0.6 ms between epochs cost too much CPU: at 20,000 a second it gained nothing. So the least interval is 1 ms, which is about that of two sites.
 
 Our first version took that round trip out of the turnaround itself. But that is also the margin by which [an overloaded leader drops old calls](liveness-1022-an-overloaded-leader-answered-every-call-too-late.md),
 and `lone_site_that_is_overloaded_answers_some_calls_in_time` failed with five seeds of six.

@@ -80,3 +80,17 @@ The long interval costs 0.3 to 1 ms at the median. At the higher rates the host 
 - Replication and the log wait for a core for up to a fifth of the time. We do not know why.
 - The one broad gain that is left is [the guided build](1202-a-build-guided-by-a-profile.md), with up to 8%.
 - Not run, for lack of time: a core of its own for each busy thread, and waking execution only after the peers' sockets have been written.
+
+## At full size
+
+In [the final runs](../reports/1890-the-final-figures-of-release-9.md) a plain transfer took 120 to 132 µs. On a quiet host its p50 was 6.8 ms and its p99 9.6, where 1533 had 153 µs, 6.2 and 8.7.
+
+**The long interval cost a lone site its slack,** so `ebe4a2e0` keeps the short one while a site serves alone. The two ran on different machines, and not in turn.
+
+| | The long interval, one run | The short one, three runs |
+|---|---|---|
+| `site-loss`: p50 of the run; p99 of the first 10 s, ms | 14.6; 19.1 | 13.8 to 13.9; 16.7 to 17.1 |
+| ... µs for a transfer | 180 | 186 to 189 |
+| `link-cut`: p99 was back under 20 ms after, s; the limit is 3 | **7** | **4,** 1, **4** |
+
+So it helps, but `link-cut` still misses in two runs of three. We did not trace those seconds.

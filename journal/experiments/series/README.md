@@ -7,4 +7,4 @@ Nothing runs past `END`, a Unix time. `steal` is the CPU time, in seconds, that 
 python3 series.py target/release/meridian $(($(date +%s) + 600)) '200 bench; 120 drill site-loss --seconds 15'
 ```
 
-`plot.py rates.csv ../../../docs/latency-by-rate.svg` draws the manual's plot from the runs of [report 319](../../reports/319-speed-and-drills-at-full-size.md). It needs `matplotlib`.
+`plot.py rates.csv latency-by-rate.svg` plots latency against the rate, from the runs of [report 319](../../reports/319-speed-and-drills-at-full-size.md). It needs `matplotlib`.
