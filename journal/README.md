@@ -453,6 +453,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1911 Trying to break the recovery from a standby, named followers and the stores' policy](reports/1911-breaking-the-recovery-from-a-standby.md)
 - [1930 A second reading of the changed tests and the rewritten manual](reports/1930-a-second-reading-of-tests-and-the-manual.md)
 - [1572 A search for memory that does not level off](reports/1572-a-search-for-memory-that-grows.md)
+- [1871 The long run, the frozen sample and the last checks of version 9](reports/1871-the-long-run-and-the-frozen-sample.md)
 - [1170 A check of the handover](reports/1170-a-check-of-the-handover.md)
 
 ## Experiments
@@ -911,6 +912,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-1611](bugs/operations-1611-the-list-after-a-loss-lacked-stops-and-caps.md) | After a loss, the commands did not say to repeat stops of debits and caps | Fixed |
 | [operations-1613](bugs/operations-1613-a-members-settlement-did-not-add-up.md) | `settlement` told a member that the books do not add up | Fixed |
 | [operations-1650](bugs/operations-1650-a-promotion-left-the-operator-without-a-certificate.md) | A promotion left the operator without a valid certificate | Fixed |
+| [operations-1870](bugs/operations-1870-memory-still-grows-after-two-hours.md) | A node's memory still grows after two hours of payments | Open |
 | [operations-1910](bugs/operations-1910-a-recovery-compares-only-the-standbys-epoch.md) | A recovery compares only the standby's epoch with the survivors' | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |

@@ -1,7 +1,6 @@
 # 1572 A search for memory that does not level off
 
-A model read the maps and queues that the core and the runtime keep, most of them only by their declarations, and found none without a bound. **That is no proof, and no run of two hours has been made.**
-`testing/soak.py` makes one.
+A model read the maps and queues that the core and the runtime keep, most of them only by their declarations, and found none without a bound. **That is no proof,** and [a later run of two hours](1871-the-long-run-and-the-frozen-sample.md) found growth.
 
 | What fills slowly | Its bound |
 |---|---|

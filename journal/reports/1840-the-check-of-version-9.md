@@ -34,7 +34,7 @@ No limit was changed for any of these.
 | 58, `payments-6` | The same, and two nodes took over 20 s for their last reads | Starved cores. For a minute an idle read took 0.5 to 1.3 s, and the nodes logged stalls. The live feeds were whole |
 | 59, `disasters-6` | The members had not resent their requests in time. So 411 IDs had no answer and the feeds were not read to their ends, which broke eight more rules | The same minute as run 58, in another lab: a chain of resends took 0.4 to 0.8 s a step. The two cut-offs and two statements that disagreed with the unfinished feed agree exactly with the stream, which had read further. Every node's final balances were right |
 
-Three of those four were made again on `eeb0f7d3`, once each, with new seeds and half the length, and passed (runs 80, 88 and 92). The shorter `random_changes` need not have grown to twelve nodes. `disasters-6` was not, and so has not passed on this version.
+Three of those four were made again on `eeb0f7d3`, once each, with new seeds and half the length, and passed (runs 80, 88 and 92). The shorter `random_changes` need not have grown to twelve nodes. `disasters-6` [passed later](1871-the-long-run-and-the-frozen-sample.md#other-runs), with the same seed.
 
 The cause of runs 38, 51, 58 and 59 is inferred from the timing and the logs. [operations-103](../bugs/operations-103-twelve-starved-nodes-collapse.md) is open for twelve starved nodes. Each of the four had 13 processes.
 

@@ -1,0 +1,18 @@
+# operations-1870: A node's memory still grows after two hours of payments
+
+**Status:** Open. The cause is not known.
+
+**Found by:** `testing/soak.py`, in [its first run of two hours](../reports/1871-the-long-run-and-the-frozen-sample.md).
+
+**How it shows.** At 1,000 confirmed payments a second, each node grew by 180 to 440 MB in the last 103 minutes, with no plateau. That is about 50 bytes for each payment.
+Two shorter runs, in which the allocator gave freed memory back, grew by 20 to 30 bytes a payment. If that never ends, it is 3 to 7 GB an hour at 40,000 a second (calculated).
+
+**What is known.**
+
+- Three quarters of the long run's growth came in 38 steps of 21 to 76 MB, most of them near a segment's 32 MB. So that part is probably large buffers that the allocator keeps.
+- The rest follows the payments and not the time, and needs neither object storage nor backups.
+- The ID filters explain about 4 bytes a payment, and stop at `filter_memory_mib`. [1572](../reports/1572-a-search-for-memory-that-grows.md) lists the other bounded tables, some of which may still have been filling.
+
+**Next.** Take two heap profiles, some millions of payments apart.
+
+**Test.** `testing/soak.py` exits with 1 for it. CI does not run that.
