@@ -30,3 +30,4 @@ It passed with `6b0b29d6` as the release, and caught all six ungated changes. It
 | 2,000 new seeds of the simulator, from 71,000,000 | `6b0b29d6` | All passed. A seed takes 1.6 s of CPU, so 50,000 need 22 core-hours, and **were not run** |
 | The reproduction of [operations-1910](../bugs/operations-1910-a-recovery-compares-only-the-standbys-epoch.md), and four other recoveries from a standby, with the scripts of [1911](1911-breaking-the-recovery-from-a-standby.md) | `681575ca` | The first is refused. The four lost nothing beyond their verdicts |
 | The outside check's `disasters-6`, with the seed and the length that had [timed out](1840-the-check-of-version-9.md#the-failed-runs), on a less busy machine | `681575ca` | Passed, in one try |
+| The outside check's `table`, with seed 58700094 | `681575ca` | Passed |
