@@ -1,7 +1,7 @@
 # 1871 The long run, the frozen sample and the last checks of version 9
 
 One lab ran for two hours with no wrong answer, but **its memory did not level off** ([operations-1870](../bugs/operations-1870-memory-still-grows-after-two-hours.md)).
-A model made all these runs on one 32-core machine, whose load average was 100 to 600, so they say nothing about speed.
+A model made these runs, except the last section's, on one 32-core machine, whose load average was 100 to 600, so they say nothing about speed.
 
 ## The long run
 
@@ -31,3 +31,15 @@ It passed with `6b0b29d6` as the release, and caught all six ungated changes. It
 | The reproduction of [operations-1910](../bugs/operations-1910-a-recovery-compares-only-the-standbys-epoch.md), and four other recoveries from a standby, with the scripts of [1911](1911-breaking-the-recovery-from-a-standby.md) | `681575ca` | The first is refused. The four lost nothing beyond their verdicts |
 | The outside check's `disasters-6`, with the seed and the length that had [timed out](1840-the-check-of-version-9.md#the-failed-runs), on a less busy machine | `681575ca` | Passed, in one try |
 | The outside check's `table`, with seed 58700094 | `681575ca` | Passed |
+
+## The higher rates
+
+[The final figures](1890-the-final-figures-of-release-9.md) had seconds at these rates, but only from a starved host. These four runs of `681575ca` ask whether the code is to blame, and suggest that it is not.
+Unlike those above, they ran on an idle 32-core machine, for 10 s on 3 million accounts. All missed 20 ms, and none had a wrong answer. They did not alternate with another program.
+
+| Load | Seed | p50, p99, ms | Withheld, s |
+|---|---|---|---|
+| 50,000 confirmed, holds | 3094942588 | 13.7, **25.4,** and the feeds missed 50 | 3.6 |
+| 250,000 plain | 587385692 | 12.5, **21.3** | 1.8 |
+| 50,000 confirmed, holds | 3980477699 | 13.0, **20.7** | 20 for this and the next |
+| 250,000 plain | 69109378 | 15.8, **45.9,** with 5,233 retries | |
