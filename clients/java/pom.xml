@@ -4,7 +4,7 @@
 
   <groupId>meridian</groupId>
   <artifactId>meridian-client</artifactId>
-  <version>9.0.0</version>
+  <version>10.0.0</version>
   <description>A member bank's client for the Meridian clearing ledger</description>
 
   <properties>

@@ -35,7 +35,8 @@ impl Rules {
     pub const V7: Self = Self(7);
     pub const V8: Self = Self(8);
     pub const V9: Self = Self(9);
-    pub const NEWEST: Self = Self::V9;
+    pub const V10: Self = Self(10);
+    pub const NEWEST: Self = Self::V10;
 
     /// Earlier rules only replay: a ledger that has them switches to these by itself, before it logs
     /// anything else.

@@ -11,7 +11,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The release number of this program. Its first part is the newest version that it knows.
-pub const RELEASE: &str = "9.0.0";
+pub const RELEASE: &str = "10.0.0";
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct Versions {
