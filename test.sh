@@ -156,7 +156,7 @@ prepare_iso20022() {
 }
 
 test_iso20022() {
-  python -m pytest testing/e2e/test_iso20022.py
+  python -m pytest testing/e2e/test_iso20022*.py
 }
 
 needs_alerts() {

@@ -8,8 +8,8 @@ use crate::books::Posting;
 use crate::messages::REJECTION;
 use crate::record::{Fate, SETTLED, Story};
 
-/// A fault can give any payment one of these: it timed out, or no relay had its message.
-const OF_FAULTS: [&str; 2] = ["RJCT AB05", "RJCT FF10"];
+/// A fault can make any payment time out.
+const OF_FAULTS: &str = "RJCT AB05";
 
 /// `postings` has all that each bank's feed gained during the run.
 pub fn judge(stories: &HashMap<Uuid, Story>, postings: &[Vec<Posting>; 2]) -> Vec<String> {
@@ -36,8 +36,7 @@ fn broken_promise(story: &Story, postings: [Vec<(u8, i64)>; 2]) -> Option<String
         Fate::Ignore => "RJCT AB05",
         Fate::UnknownPayee => "RJCT RC01",
     };
-    let is_explained =
-        |it: &String| it == intended || OF_FAULTS.contains(&it.as_str()) && story.was_held;
+    let is_explained = |it: &String| it == intended || it == OF_FAULTS && story.was_held;
     let mut credits = Vec::from_iter(story.has_settled().then_some((1, payment.amount)));
     credits.extend(story.is_returned().then_some((2, -payment.returned_amount())));
     let debits = Vec::from_iter(credits.iter().map(|&(step, change)| (step, -change)));

@@ -1,4 +1,4 @@
-//! A lab's ISO 20022 relays and gateways: a relay in each site, and two gateways for each of a few members.
+//! A lab's ISO 20022 relays and gateways: two relays in each site, and two gateways for each of a few members.
 //!
 //! They call the nodes and each other directly, as clients do, so no cut or delay of a link affects them.
 
@@ -27,6 +27,10 @@ use crate::{Lab, Target};
 const FILE: &str = "iso20022.json";
 const FOLDER: &str = "iso20022";
 const SITES: [Site; 2] = [Site::A, Site::B];
+/// The names of the relays, in the order of [`Iso20022::sites_relays`].
+const RELAYS: [&str; 4] = ["relay-a", "relay-b", "relay-a2", "relay-b2"];
+/// The place of a site's second relay among its addresses, beyond those of the gateways.
+const SECOND_RELAYS_PLACE: u8 = 100;
 const MEMBERS_WITH_GATEWAYS: usize = 4;
 /// The relays read the revocations as this operator.
 const VIEWER: &str = "relay";
@@ -44,11 +48,14 @@ pub struct Iso20022 {
     pub reject_account: String,
     /// In sites a and b.
     pub relays: [SocketAddr; 2],
+    /// Likewise. A lab that release 9 made has none.
+    #[serde(default)]
+    pub second_relays: Vec<SocketAddr>,
     /// The first of each member's prefers site a, and the second site b.
     pub gateways: BTreeMap<MemberId, [SocketAddr; 2]>,
 }
 
-/// Some of the relays and gateways, by a name such as `relay-a`, `relays`, `gateway-7b`, `gateway-7` or `gateways`.
+/// Some of the relays and gateways, by a name such as `relay-a`, `relays-a`, `relays`, `gateway-7b`, `gateway-7` or `gateways`.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Services(String);
 
@@ -56,7 +63,7 @@ impl Services {
     /// The relays that share the fate of a whole site.
     pub fn within(target: Target) -> Option<Self> {
         match target {
-            Target::SiteA | Target::SiteB => Some(Self(format!("relay-{}", target.name()))),
+            Target::SiteA | Target::SiteB => Some(Self(format!("relays-{}", target.name()))),
             Target::All => Some(Self("relays".into())),
             Target::One(_) => None,
         }
@@ -64,7 +71,11 @@ impl Services {
 
     fn include(&self, name: &str) -> bool {
         let kind = name.split('-').next().unwrap_or_default();
-        [name, name.trim_end_matches(['a', 'b']), &format!("{kind}s")].contains(&self.0.as_str())
+        let group = match kind {
+            "relay" => name.trim_end_matches('2').replace("relay-", "relays-"),
+            _ => name.trim_end_matches(['a', 'b']).to_owned(),
+        };
+        [name, &group, &format!("{kind}s")].contains(&self.0.as_str())
     }
 }
 
@@ -91,20 +102,31 @@ struct Service {
 }
 
 impl Iso20022 {
+    /// Those of site a and of site b by turns.
+    fn sites_relays(&self) -> Vec<SocketAddr> {
+        [&self.relays[..], &self.second_relays].concat()
+    }
+
     fn services(&self) -> Vec<Service> {
-        let Self { currency, decimals, timeout_seconds, reject_account, relays, .. } = self;
+        let Self { currency, decimals, timeout_seconds, reject_account, .. } = self;
+        let relays = &self.sites_relays();
         let words = |text: String| Vec::from_iter(text.split(' ').map(str::to_owned));
         let mut services = Vec::new();
+        for (name, &address) in RELAYS.into_iter().zip(relays) {
+            let mut arguments = words(format!("relay --as {VIEWER} --dir {FOLDER}/{name}"));
+            let peers = relays.iter().filter(|&&peer| peer != address);
+            arguments.extend(peers.map(|peer| format!("--peer={peer}")));
+            services.push(Service { name: name.into(), address, arguments });
+        }
         for (place, site) in SITES.into_iter().enumerate() {
-            let (name, near, far) = (format!("relay-{site}"), relays[place], relays[1 - place]);
-            let arguments =
-                words(format!("relay --as {VIEWER} --dir {FOLDER}/{name} --peer {far}"));
-            services.push(Service { name, address: near, arguments });
+            let of_site = |place| relays.iter().skip(place).step_by(SITES.len());
+            let nearest_first = of_site(place).chain(of_site(1 - place));
             for (member, addresses) in &self.gateways {
                 let mut arguments = words(format!(
-                    "gateway --member {member} --site {site} --relay {near} --relay {far} --currency {currency} \
+                    "gateway --member {member} --site {site} --currency {currency} \
                      --decimals {decimals} --timeout-seconds {timeout_seconds} --reject-account {reject_account}"
                 ));
+                arguments.extend(nearest_first.clone().map(|relay| format!("--relay={relay}")));
                 arguments.push(format!("--directory={}", self.directory.display()));
                 services.push(Service {
                     name: format!("gateway-{member}{site}"),
@@ -162,6 +184,7 @@ impl Lab {
             directory: [FOLDER, "banks.csv"].iter().collect(),
             reject_account: reject_account.to_string(),
             relays: SITES.map(|site| ports.iso20022(site, 0)),
+            second_relays: SITES.map(|site| ports.iso20022(site, SECOND_RELAYS_PLACE)).into(),
             gateways: members
                 .map(|(&member, place)| (member, SITES.map(|site| ports.iso20022(site, place))))
                 .collect(),
@@ -252,7 +275,7 @@ impl Lab {
         if !cluster.has_issued_to(&Identity::Operator(viewer)) {
             cluster.issue_to_operator(viewer, vec![Role::Viewer].into(), None)?;
         }
-        for host in self.iso20022()?.relays.map(|address| address.ip().to_string()) {
+        for host in self.iso20022()?.sites_relays().iter().map(|address| address.ip().to_string()) {
             if !cluster.files_of_relay(&host)?.cert.exists() {
                 cluster.issue_to_relay(&host, None)?;
             }

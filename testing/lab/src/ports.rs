@@ -86,7 +86,7 @@ impl Ports {
         self.address(address_group(to), 11 + 8 * address_group(from) + slot(from), 9 + slot(to))
     }
 
-    /// The address of a site's ISO 20022 relay, which has place 0, or of a gateway. No machine has its host.
+    /// The address of a site's ISO 20022 relay or gateway. No machine has its host.
     pub fn iso20022(self, site: config::Site, place: u8) -> SocketAddr {
         self.address(200 + site as u8, 1 + place, 1)
     }

@@ -11,10 +11,10 @@ const LEFT_MAX: usize = 8;
 /// Each set has one task, which ends if the set is dropped.
 pub struct Errands<K, T>(Mutex<VecDeque<(K, JoinSet<T>)>>);
 
+/// If it is dropped before its result has been taken, the work goes on for a later request.
 pub struct Errand<'a, K, T> {
     errands: &'a Errands<K, T>,
-    key: K,
-    task: JoinSet<T>,
+    work: Option<(K, JoinSet<T>)>,
 }
 
 impl<K, T> Default for Errands<K, T> {
@@ -31,28 +31,37 @@ impl<K: Clone + PartialEq, T: Send + 'static> Errands<K, T> {
     ) -> Errand<'_, K, T> {
         let mut left = self.left();
         let resumed = left.iter().position(|it| it.0 == *key).and_then(|place| left.remove(place));
-        let (key, task) = resumed.unwrap_or_else(|| (key.clone(), JoinSet::from_iter([work()])));
-        Errand { errands: self, key, task }
+        let work = resumed.unwrap_or_else(|| (key.clone(), JoinSet::from_iter([work()])));
+        Errand { errands: self, work: Some(work) }
     }
+}
 
+impl<K, T> Errands<K, T> {
     fn left(&self) -> MutexGuard<'_, VecDeque<(K, JoinSet<T>)>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-impl<K: Clone + PartialEq, T: Send + 'static> Errand<'_, K, T> {
-    /// If the work has not finished by then, it goes on for a later request.
-    pub async fn result_by(mut self, give_up_at: Option<Instant>) -> Option<T> {
-        let finished = match give_up_at {
-            Some(time) => timeout_at(time, self.task.join_next()).await.ok().flatten(),
-            None => self.task.join_next().await,
-        };
-        if finished.is_none() {
+impl<K, T: 'static> Errand<'_, K, T> {
+    pub async fn result(mut self) -> T {
+        let (_, task) = self.work.as_mut().expect("only dropping takes it");
+        let result = task.join_next().await.expect("the set has a task");
+        self.work = None;
+        result.expect("the work does not panic")
+    }
+
+    pub async fn result_by(self, give_up_at: Instant) -> Option<T> {
+        timeout_at(give_up_at, self.result()).await.ok()
+    }
+}
+
+impl<K, T> Drop for Errand<'_, K, T> {
+    fn drop(&mut self) {
+        if let Some(work) = self.work.take() {
             let mut left = self.errands.left();
             left.truncate(LEFT_MAX - 1);
-            left.push_front((self.key, self.task));
+            left.push_front(work);
         }
-        finished.map(|result| result.expect("the work does not panic"))
     }
 }
 
@@ -78,12 +87,13 @@ mod tests {
             };
             errands.start_or_resume(&key, work).result_by(give_up_at)
         };
+        let later = Instant::now() + Duration::from_secs(60);
         for key in [1, 2, 1, 1] {
-            assert_eq!(request(key, Some(Instant::now())).await, None);
+            assert_eq!(request(key, Instant::now()).await, None);
         }
-        assert_eq!((request(2, None).await, starts.get()), (Some(2), 2));
+        assert_eq!((request(2, later).await, starts.get()), (Some(2), 2));
         sleep(Duration::from_secs(1)).await;
-        assert_eq!((request(1, Some(Instant::now())).await, starts.get()), (Some(1), 2));
-        assert_eq!((request(1, None).await, starts.get()), (Some(1), 3));
+        assert_eq!((request(1, Instant::now()).await, starts.get()), (Some(1), 2));
+        assert_eq!((request(1, later).await, starts.get()), (Some(1), 3));
     }
 }

@@ -15,7 +15,7 @@ use service::{Cursor, FeedPage, FeedQuery};
 use tokio::time::{Instant, timeout};
 
 /// A page of the inbox has fewer than twice this many postings and notices.
-const PAGE_LEN: u16 = 500;
+pub const PAGE_LEN: u16 = 500;
 const KEPT_MAX: usize = 16;
 pub const KEPT_FOR: Duration = Duration::from_secs(15);
 

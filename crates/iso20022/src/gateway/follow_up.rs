@@ -8,7 +8,6 @@ use service::PaymentHistory;
 use wire::{Class, Problem};
 
 use super::Gateway;
-use super::relays::PATIENCE;
 use crate::http::Failure;
 use crate::ids;
 use crate::read::{Name, Original, Return};
@@ -26,9 +25,10 @@ impl Gateway {
         // The ledger's answer tells a payer, or the payee of a hold that has ended, what it must know.
         let step = match history.state().outcome {
             StepOutcome::Held => {
-                match self.checked_message(payment.first_leg(), payment.reference, PATIENCE).await {
-                    Ok(_) => FollowUp::Post(None),
-                    Err(why) => FollowUp::Void(why.code()),
+                match self.checked_message(payment.first_leg(), payment.reference).await.known()? {
+                    Some(Ok(_)) => FollowUp::Post(None),
+                    Some(Err(mismatch)) => FollowUp::Void(mismatch.code()),
+                    None => return Err(no_message().into()),
                 }
             }
             _ => FollowUp::Post(None),
@@ -147,6 +147,12 @@ impl Gateway {
     async fn require(&self, id: TransferId) -> Result<PaymentHistory, Failure> {
         self.look_up(id).await?.ok_or_else(|| unknown_payment().into())
     }
+}
+
+fn no_message() -> Problem {
+    let message = "this hold has no pacs.008 at the relays, or the directory lacks its payer's account, so \
+        it cannot be accepted here; reject it, or let it expire";
+    Problem::invalid("no_message", message)
 }
 
 fn is_declined(history: &PaymentHistory) -> bool {

@@ -6,6 +6,7 @@ mod feed;
 mod follow_up;
 mod hub_tls;
 mod inbox;
+mod items;
 mod pay;
 mod recalls;
 mod relays;
@@ -20,7 +21,6 @@ use std::sync::Arc;
 use anyhow::ensure;
 use client::{BalanceAnswer, Client, ReadError};
 use config::{Cluster, Predecessor, Site};
-use futures_util::future::join_all;
 use model::{AccountId, Amount, HoldSeconds, MemberId, TransferId};
 use quick_cache::sync::Cache;
 use service::{Caller, PaymentHistory};
@@ -29,10 +29,8 @@ use uuid::Uuid;
 use wire::{Class, Problem};
 
 use self::delivery::Recent;
-use self::errands::Errands;
-use self::feed::Feed;
 pub use self::hub_tls::HubTls;
-use self::recalls::{Collected, Positions};
+use self::inbox::Inbox;
 use self::relays::Relays;
 use crate::Currency;
 use crate::directory::Directory;
@@ -68,8 +66,7 @@ struct Gateway {
     client: Client,
     ledger: Uuid,
     predecessor: Option<Predecessor>,
-    feed: Feed,
-    recalls: Errands<Positions, Collected>,
+    inbox: Inbox,
     relays: Relays,
     directory: Directory,
     currency: Currency,
@@ -99,13 +96,10 @@ pub fn run_gateway(options: GatewayOptions) -> anyhow::Result<Infallible> {
         let client = Client::first_contact(&cluster, Caller::Member(member), settings)?;
         let as_member = cluster.api_client_tls(Caller::Member(member))?;
         let links = options.relays.iter().map(|address| Link::open(address, as_member.clone()));
-        let relays = Relays(links.collect::<Result<_, _>>()?);
-        // An inbox that was read before this would void payments for want of a relay.
-        join_all(relays.0.iter().map(Link::first_attempt)).await;
+        let relays = Relays::new(member, links.collect::<Result<_, _>>()?, client.clone()).await?;
         let gateway = Arc::new(Gateway {
             member,
-            feed: Feed::new(client.clone(), member),
-            recalls: Errands::default(),
+            inbox: Inbox::new(client.clone(), member),
             client,
             ledger: cluster.id,
             predecessor: cluster.predecessor,
@@ -122,7 +116,7 @@ pub fn run_gateway(options: GatewayOptions) -> anyhow::Result<Infallible> {
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(feed::KEPT_FOR).await;
-                gateway.feed.close_idle();
+                gateway.inbox.feed.close_idle();
             }
         });
         let listener = http::listen(listen).await?;

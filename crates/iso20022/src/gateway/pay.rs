@@ -73,7 +73,7 @@ impl Gateway {
         if let Some(payee) = payee {
             match self.relays.store(&ids::key_of(bytes), payee.member, bytes).await {
                 // A relay has these bytes for another payee, so the directory has changed. If the ID is still
-                // unused, the new payee finds no message and voids the hold.
+                // unused, the new payee finds no message, and the hold expires.
                 Err(problem) if problem.class == Class::Conflict => {}
                 Err(problem) => return Ok(Err(problem)),
                 Ok(()) => {}

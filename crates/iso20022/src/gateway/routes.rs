@@ -142,14 +142,9 @@ async fn statement(
     Ok((next.map(|next| [(NEXT_HEADER, next)]), page).into_response())
 }
 
-/// A gateway is ready if the ledger answers a read, and a relay serves.
+/// A gateway is ready if the ledger answers a read, and enough relays take messages.
 async fn readiness(State(gateway): State<Arc<Gateway>>) -> Result<Response, Failure> {
-    let relays =
-        gateway.relays.0.iter().map(|link| (link.address.to_string(), link.is_up().into()));
-    let relays = serde_json::Map::from_iter(relays);
-    if !relays.values().any(|is_up| is_up == true) {
-        return Err(retry("no_relay", "no relay serves; see the gateway's log").into());
-    }
+    let relays = gateway.relays.readiness().await?;
     let read = timeout(READY_WITHIN, gateway.client.balance(gateway.reject_account)).await;
     read.map_err(|_| retry("unavailable", "the ledger does not answer"))??;
     Ok(Json(json!({ "member": gateway.member, "relays": relays })).into_response())

@@ -3,7 +3,6 @@
 //! The ledger gives postings newest first, and so the pages come in that order. Each has the balances before
 //! and after its own entries, and can be checked alone.
 
-use futures_util::future::join_all;
 use model::{AccountId, Balance, CutoffNumber, Period, Rest, TimeSpan, Timestamp};
 use service::{BadCursor, Cursor, PAGE_MAX, StatementQuery};
 use wire::{Problem, text};
@@ -52,7 +51,7 @@ impl Gateway {
             page,
             is_last: next.is_none(),
             before,
-            entries: join_all(postings.into_iter().rev().map(|posting| self.entry(posting))).await,
+            entries: self.entries(postings.into_iter().rev().collect()).await?,
         };
         Ok((statement.write(&self.currency), next))
     }

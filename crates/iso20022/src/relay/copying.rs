@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::link::Link;
+use super::link::{Answer, Lane, Link};
 use super::protocol::{Envelope, Listing, Position};
 use super::store::Store;
 use super::{LISTED_MAX, Retention};
@@ -31,6 +31,13 @@ impl Peer {
         let peer = Arc::new(Self { link, copied_as_of: Mutex::default() });
         tokio::spawn(peer.clone().copy_for_ever(store, retention));
         peer
+    }
+
+    /// Whether this relay may say that a message does not exist. A dead peer must not prevent that for good.
+    pub fn have_been_copied(peers: &[Arc<Self>]) -> bool {
+        let is_copied = |peer: &&Arc<Self>| peer.behind_by().is_some();
+        peers.iter().all(|peer| is_copied(&peer) || !peer.link.is_up())
+            && 2 * peers.iter().filter(is_copied).count() >= peers.len()
     }
 
     pub fn behind_by(&self) -> Option<Duration> {
@@ -87,6 +94,8 @@ async fn catch_up(peer: &Link, store: &Store, retention: Retention) -> Result<In
 
 /// The sender was told that its message is stored, so its quota no longer matters.
 async fn copy(peer: &Link, store: &Store, envelope: Envelope) -> Result<()> {
-    let Some(body) = peer.get(envelope.sender, &envelope.key).await? else { return Ok(()) };
+    let Answer::Has(body) = peer.get(envelope.sender, &envelope.key, Lane::Payments).await? else {
+        return Ok(());
+    };
     store.put(envelope, body, u64::MAX).await.map(drop)
 }

@@ -1,9 +1,14 @@
 //! A connection to one relay, for a gateway or another relay.
 //!
-//! A task keeps it open, and probes it. While the relay is dead, frozen or cut off, calls fail at once, so
-//! that no payment waits for it.
+//! A task keeps it open, and HTTP/2's own pings find a relay that is dead, frozen or cut off. Calls then fail
+//! at once, so that no payment waits for that relay.
+//!
+//! Invariant: each [`Lane`] has a bounded number of calls in flight, and a call's time begins only when it is
+//! sent. So a long queue on this side, as for a backlog on a thin line, is never taken for a failed relay.
 
-use std::sync::Arc;
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -11,34 +16,77 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper::{Method, Request, StatusCode};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use model::MemberId;
 use rustls::ClientConfig;
 use tokio::net::TcpStream;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::protocol::{CATCHING_UP, Listing, Position};
 
 const USUAL_PORT: u16 = 7501;
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A relay that has been down for longer is not about to restart.
-const RESTARTS_WITHIN: Duration = Duration::from_secs(5);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// All lanes' longest messages pass a line of 10 Mbit/s within this time.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A ping is sent only when nothing has arrived for this long, so a busy line needs none.
+const PING_AFTER: Duration = Duration::from_millis(250);
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+/// A relay that has given no answer for this long may still give one, but callers look elsewhere too.
+pub const STALLED_AFTER: Duration = Duration::from_millis(200);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// A message, or a page of a listing.
 const ANSWER_BYTES_MAX: usize = 1 << 20;
 
+// The calls in flight. Together they stay below the 1,024 streams that a relay allows a connection.
+const WRITES_MAX: usize = 768;
+const READS_FOR_PAYMENTS_MAX: usize = 128;
+const READS_IN_BACKGROUND_MAX: usize = 32;
+
+/// The queue in which a read waits for its turn.
+#[derive(Clone, Copy, Debug)]
+pub enum Lane {
+    /// For whatever a payment waits for, which includes all of an inbox's page.
+    Payments,
+    /// For what does not expire, such as statements and recalls. It is narrow, so that it cannot fill the line.
+    Background,
+}
+
+/// What one relay says about a message.
+#[derive(Debug)]
+pub enum Answer {
+    Has(Bytes),
+    Lacks,
+    /// It lacks the message, but has yet to copy what its peers have.
+    LacksSoFar,
+}
+
 type Requests = SendRequest<Full<Bytes>>;
-/// The connection, or else why there is none and since when. It is `None` until the first attempt has ended.
-type State = Option<Result<Requests, (String, Instant)>>;
+/// The connection, or else why there is none. It is `None` until the first attempt has ended.
+type State = Option<Result<Requests, String>>;
 
 #[derive(Clone)]
 pub struct Link {
     pub address: Arc<str>,
     state: watch::Receiver<State>,
+    traffic: Arc<Traffic>,
+}
+
+struct Traffic {
+    writes: Arc<Semaphore>,
+    payments: Arc<Semaphore>,
+    background: Arc<Semaphore>,
+    /// Since when someone has waited for a message without any arriving.
+    silent_since: Mutex<Option<Instant>>,
+    /// Whether the last listing failed, so that only the first failure of a series is logged.
+    cannot_list: AtomicBool,
+}
+
+impl Traffic {
+    fn silent_since(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.silent_since.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Link {
@@ -50,7 +98,18 @@ impl Link {
             found.with_context(|| format!("{address:?} is not HOST or HOST:PORT"))?.into();
         let (publisher, state) = watch::channel(None);
         tokio::spawn(keep_open(address.clone(), tls, publisher));
-        Ok(Self { address, state })
+        Ok(Self::new(address, state))
+    }
+
+    fn new(address: Arc<str>, state: watch::Receiver<State>) -> Self {
+        let traffic = Traffic {
+            writes: Semaphore::new(WRITES_MAX).into(),
+            payments: Semaphore::new(READS_FOR_PAYMENTS_MAX).into(),
+            background: Semaphore::new(READS_IN_BACKGROUND_MAX).into(),
+            silent_since: Mutex::default(),
+            cannot_list: AtomicBool::new(false),
+        };
+        Self { address, state, traffic: traffic.into() }
     }
 
     /// Returns once the relay has been reached, or has been found to be down.
@@ -62,50 +121,89 @@ impl Link {
         matches!(*self.state.borrow(), Some(Ok(_)))
     }
 
-    pub fn is_worth_waiting_for(&self) -> bool {
-        !matches!(*self.state.borrow(), Some(Err((_, since))) if since.elapsed() > RESTARTS_WITHIN)
+    /// Await this beside [`Self::get`]. It returns once the relay has answered no such call for a while.
+    /// It does not return while a queue moves, however long that is, since asking a second relay over the same
+    /// line would only double the traffic.
+    pub async fn stall(&self) {
+        loop {
+            let at = *self.traffic.silent_since().get_or_insert_with(Instant::now) + STALLED_AFTER;
+            if at <= Instant::now() {
+                return;
+            }
+            sleep_until(at).await;
+        }
     }
 
     /// Returns whether the relay has these bytes under the key, and not others.
     pub async fn put(&self, key: &str, to: MemberId, message: Bytes) -> Result<bool> {
-        match self.call(Method::PUT, &format!("/v1/messages/{key}?to={to}"), message).await? {
+        let path = format!("/v1/messages/{key}?to={to}");
+        match self.call(&self.traffic.writes, (Method::PUT, path, message), |_| {}).await? {
             (StatusCode::CONFLICT, _) => Ok(false),
             answer => success(answer).map(|_| true),
         }
     }
 
-    /// `None` means that this relay lacks the message now.
-    pub async fn get(&self, sender: MemberId, key: &str) -> Result<Option<Bytes>> {
-        match self.call(Method::GET, &format!("/v1/messages/{sender}/{key}"), Bytes::new()).await? {
-            (StatusCode::NOT_FOUND, _) => Ok(None),
-            (StatusCode::SERVICE_UNAVAILABLE, body)
-                if problem_in(&body)["reason"] == CATCHING_UP =>
-            {
-                Ok(None)
+    pub async fn get(&self, sender: MemberId, key: &str, lane: Lane) -> Result<Answer> {
+        let places = match lane {
+            Lane::Payments => &self.traffic.payments,
+            Lane::Background => &self.traffic.background,
+        };
+        let request = read(format!("/v1/messages/{sender}/{key}"));
+        match self.call(places, request, |traffic| *traffic.silent_since() = None).await? {
+            (StatusCode::NOT_FOUND, _) => Ok(Answer::Lacks),
+            (StatusCode::SERVICE_UNAVAILABLE, body) if json_in(&body)["reason"] == CATCHING_UP => {
+                Ok(Answer::LacksSoFar)
             }
-            answer => success(answer).map(Some),
+            answer => success(answer).map(Answer::Has),
         }
     }
 
     /// `what` is `recalls` or `messages`.
     pub async fn list(&self, what: &str, after: Position) -> Result<Listing> {
-        let path = format!("/v1/{what}?after={}", after.0);
-        Ok(serde_json::from_slice(&success(self.call(Method::GET, &path, Bytes::new()).await?)?)?)
+        let request = read(format!("/v1/{what}?after={}", after.0));
+        let answer = self.call(&self.traffic.background, request, |_| {}).await.and_then(success);
+        let was_failing = self.traffic.cannot_list.swap(answer.is_err(), Relaxed);
+        if let (Err(why), false, true) = (&answer, was_failing, self.is_up()) {
+            tracing::warn!("the relay at {} does not list its {what}: {why:#}", self.address);
+        }
+        Ok(serde_json::from_slice(&answer?)?)
     }
 
-    async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<(StatusCode, Bytes)> {
+    /// Whether the relay would now store a message, by its own word.
+    pub async fn takes_messages(&self) -> bool {
+        let Ok(requests) = self.requests() else { return false };
+        let status = exchange(requests, read("/v1/status".into()), PING_TIMEOUT).await;
+        // A relay of release 9 does not say.
+        status.and_then(success).is_ok_and(|body| json_in(&body)["takes_messages"] != false)
+    }
+
+    /// A call that is dropped in the queue is never sent. One that has been sent runs to its end and keeps its
+    /// place until then, so a slow relay still gets its copy and the bound holds.
+    async fn call(
+        &self,
+        places: &Arc<Semaphore>,
+        request: Call,
+        on_answer: fn(&Traffic),
+    ) -> Result<(StatusCode, Bytes)> {
+        let place = places.clone().acquire_owned().await?;
+        let (requests, traffic) = (self.requests()?, self.traffic.clone());
+        let call = async move {
+            let _place = place;
+            exchange(requests, request, CALL_TIMEOUT).await.inspect(|_| on_answer(&traffic))
+        };
+        tokio::spawn(call).await?
+    }
+
+    fn requests(&self) -> Result<Requests> {
         let state = self.state.borrow().clone();
-        let requests =
-            state.context("it has not been reached yet")?.map_err(|(why, _)| anyhow!(why))?;
-        exchange(requests, method, path, body, CALL_TIMEOUT).await
+        state.context("it has not been reached yet")?.map_err(|why| anyhow!(why))
     }
 }
 
 #[cfg(test)]
 impl Link {
-    pub fn down_from_now() -> Self {
-        let state = watch::channel(Some(Err(("it is down".into(), Instant::now())))).1;
-        Self { address: "down".into(), state }
+    pub fn down() -> Self {
+        Self::new("down".into(), watch::channel(Some(Err("it is down".into()))).1)
     }
 
     /// A link to these routes, in memory.
@@ -115,7 +213,9 @@ impl Link {
         let handshake = http2::handshake(TokioExecutor::new(), TokioIo::new(near));
         let (requests, connection) = handshake.await.unwrap();
         tokio::spawn(connection);
-        Self { address: "up".into(), state: watch::channel(Some(Ok(requests))).1 }
+        Self::new(uuid::Uuid::from_u128(rand::random()).to_string().into(), {
+            watch::channel(Some(Ok(requests))).1
+        })
     }
 }
 
@@ -123,11 +223,9 @@ async fn keep_open(address: Arc<str>, tls: Arc<ClientConfig>, publisher: watch::
     while !publisher.is_closed() {
         let Err(error) = stay_connected(&address, tls.clone(), &publisher).await;
         let why = format!("{error:#}");
-        let down_since = publisher.borrow().as_ref().and_then(|it| Some(it.as_ref().err()?.1));
-        if down_since.is_none() {
+        if !matches!(publisher.send_replace(Some(Err(why.clone()))), Some(Err(_))) {
             tracing::warn!(event = "relay_down", "the relay at {address} does not serve: {why}");
         }
-        publisher.send_replace(Some(Err((why, down_since.unwrap_or_else(Instant::now)))));
         sleep(REDIAL_AFTER).await;
     }
 }
@@ -136,43 +234,40 @@ async fn stay_connected(
     address: &str,
     tls: Arc<ClientConfig>,
     publisher: &watch::Sender<State>,
-) -> Result<std::convert::Infallible> {
+) -> Result<Infallible> {
     let dial = async {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         TlsConnector::from(tls).connect(config::relay_server_name(), socket).await
     };
-    let secured = timeout(CALL_TIMEOUT, dial).await.context("it does not answer")?;
+    let secured = timeout(CONNECT_TIMEOUT, dial).await.context("it does not answer")?;
     let secured = secured.map_err(|error| anyhow!(config::explain(&error)))?;
-    let builder = http2::Builder::new(TokioExecutor::new());
-    let (requests, connection) = builder.handshake(TokioIo::new(secured)).await?;
-    let probe = async |within| {
-        let answer =
-            exchange(Requests::clone(&requests), Method::GET, "/livez", Bytes::new(), within);
-        success(answer.await?)
-    };
-    // The connection's own task outlives a failed probe, so calls that are under way can still end well.
+    let (requests, connection) = http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(PING_AFTER)
+        .keep_alive_timeout(PING_TIMEOUT)
+        .keep_alive_while_idle(true)
+        .handshake(TokioIo::new(secured))
+        .await?;
     let connection = tokio::spawn(connection);
-    let probes = async {
-        probe(CALL_TIMEOUT).await?;
-        publisher.send_replace(Some(Ok(requests.clone())));
-        tracing::info!(event = "relay_up", "the relay at {address} serves");
-        loop {
-            sleep(PROBE_INTERVAL).await;
-            probe(PROBE_TIMEOUT).await?;
-        }
-    };
-    tokio::select! {
-        _ = connection => bail!("it closed the connection"),
-        failed = probes => failed,
-    }
+    // With TLS 1.3, only a first request shows whether the relay accepts this certificate.
+    success(exchange(Requests::clone(&requests), read("/livez".into()), CONNECT_TIMEOUT).await?)?;
+    publisher.send_replace(Some(Ok(requests)));
+    tracing::info!(event = "relay_up", "the relay at {address} serves");
+    connection.await??;
+    bail!("it closed the connection, or answered no ping")
+}
+
+/// A request's method, path and body.
+type Call = (Method, String, Bytes);
+
+fn read(path: String) -> Call {
+    (Method::GET, path, Bytes::new())
 }
 
 async fn exchange(
     mut requests: Requests,
-    method: Method,
-    path: &str,
-    body: Bytes,
+    (method, path, body): Call,
     within: Duration,
 ) -> Result<(StatusCode, Bytes)> {
     let request = Request::builder().method(method).uri(format!("https://relay{path}"));
@@ -190,11 +285,11 @@ fn success((status, body): (StatusCode, Bytes)) -> Result<Bytes> {
     ensure!(
         status.is_success(),
         "{}",
-        problem_in(&body)["message"].as_str().unwrap_or(status.as_str())
+        json_in(&body)["message"].as_str().unwrap_or(status.as_str())
     );
     Ok(body)
 }
 
-fn problem_in(body: &[u8]) -> serde_json::Value {
+fn json_in(body: &[u8]) -> serde_json::Value {
     serde_json::from_slice(body).unwrap_or_default()
 }

@@ -17,8 +17,8 @@ use config::Cluster;
 use service::Caller;
 
 use self::copying::Peer;
-pub(crate) use self::link::Link;
-pub(crate) use self::protocol::{Envelope, Position, RECALL_PREFIX};
+pub(crate) use self::link::{Answer, Lane, Link, STALLED_AFTER};
+pub(crate) use self::protocol::{Envelope, Position, RECALL_PREFIX, is_digest};
 use self::revocations::Revocations;
 use self::routes::Relay;
 use self::store::Store;

@@ -6,6 +6,12 @@ use serde::{Deserialize, Serialize};
 /// A message whose key begins with this is listed for its recipient, whom no feed tells of it.
 pub const RECALL_PREFIX: &str = "recall.";
 
+/// Whether the key is a digest of its message, as a payment's and a recall's are. Any other kind of key has a
+/// prefix with a dot, and a careless sender could offer different relays different texts for it.
+pub fn is_digest(key: &str) -> bool {
+    !key.strip_prefix(RECALL_PREFIX).unwrap_or(key).contains('.')
+}
+
 /// The reason with which a relay says that it lacks a message, but that a peer may have it.
 pub const CATCHING_UP: &str = "catching_up";
 

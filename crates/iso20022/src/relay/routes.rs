@@ -136,7 +136,7 @@ async fn fetch(
 ) -> Result<Vec<u8>, Failure> {
     let sender = text::member(&sender)?;
     // Until then, this relay's disk may be empty or old.
-    let has_caught_up = relay.peers.iter().all(|peer| peer.behind_by().is_some());
+    let has_caught_up = Peer::have_been_copied(&relay.peers);
     match relay.store.get(sender, key).await.map_err(unavailable)? {
         Some((to, body)) if caller.acts_for(sender) || caller.acts_for(to) => Ok(body),
         _ if !has_caught_up => {

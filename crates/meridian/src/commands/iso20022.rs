@@ -20,9 +20,9 @@ docs/iso20022.md explains these.
 
 Example:
   meridian iso20022 gateway --cluster bank.json --directory banks.csv --currency EUR --decimals 2 \\
-    --relay relay-a.example --relay relay-b.example --reject-account 1
+    --relay relay-a1 --relay relay-a2 --relay relay-b1 --relay relay-b2 --reject-account 1
   meridian iso20022 relay --cluster cluster.json --as relay --dir /var/lib/meridian-relay \\
-    --listen 0.0.0.0:7501 --host relay-a.example --peer relay-b.example
+    --listen 0.0.0.0:7501 --host relay-a1 --peer relay-a2 --peer relay-b1 --peer relay-b2
   meridian lab up --dir lab --sample 1000 --iso20022 && meridian iso20022 bench --dir lab";
 
 /// Run a bank's ISO 20022 gateway, or the house's relay for its messages
@@ -66,7 +66,7 @@ struct Gateway {
     /// How many decimal places its minor unit has
     #[arg(long, value_name = "N")]
     decimals: u8,
-    /// A relay. Name each, the nearest first [default port: 7501]
+    /// A relay. Name each one of both sites, the nearest first [default port: 7501]
     #[arg(long = "relay", value_name = "HOST[:PORT]", required = true)]
     relays: Vec<String>,
     /// The house's closed account, at which a payment to an unknown payee is declined

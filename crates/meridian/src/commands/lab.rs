@@ -19,7 +19,7 @@ use crate::report::Report;
 const AFTER_HELP: &str = "\
 A TARGET is a process (a1, a2, ... b1, b2, ... witness), a site (a, b), or all. After `up --standby`,
 `standby` is one too, as in `kill standby` and `cut all:standby`. It is not part of `all`.
-After `up --iso20022`, so are relay-a, relays, gateway-7a, gateway-7 and gateways. A site includes its relay.
+After `up --iso20022`, so are relay-a, relay-a2, relays, gateway-7a, gateway-7 and gateways. A site includes its relays.
 
 Example:
   meridian lab up --dir lab --sample 1000
@@ -311,7 +311,7 @@ struct Up {
     sample: Option<u32>,
     // It is off because its processes and its reject account are of no use to a lab without a hub. There is
     // no gain to measure. See journal/decisions/1340-iso-20022-beside-the-ledger.md.
-    /// Add two ISO 20022 relays, and two gateways for each of the first four members. DIR/iso20022.json
+    /// Add the ISO 20022 relays, and two gateways for each of the first four members. DIR/iso20022.json
     /// has their addresses
     #[arg(long)]
     iso20022: bool,

@@ -1,0 +1,219 @@
+//! Stores a message at a quorum of the relays, and fetches it from whichever has it.
+//!
+//! The house runs as many relays in one site as in the other, so a majority of them spans both sites. While one
+//! site serves alone, half of them are a quorum too, provided that they are at least two.
+//!
+//! Invariant: a message counts as stored only when a quorum has it, and as absent only when a quorum has said
+//! that it lacks it. A relay that is slow or down has said nothing.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use client::Client;
+use futures_util::future::{BoxFuture, join_all};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use model::MemberId;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use wire::Problem;
+
+use crate::http::retry;
+use crate::relay::{Answer, Lane, Link, STALLED_AFTER, is_digest};
+
+/// How long the ledger's word on whether one site serves alone is used, before it is asked again.
+const GRANT_TRUSTED_FOR: Duration = Duration::from_millis(250);
+
+/// The outcome of looking for a message.
+#[must_use]
+#[derive(Debug, Eq, PartialEq)]
+pub enum Fetched<T> {
+    Found(T),
+    /// It was never stored, or has been erased.
+    Absent,
+    /// Too few relays have answered. Nothing may be concluded, so the caller must try again later.
+    Unknown(Problem),
+}
+
+impl<T> Fetched<T> {
+    pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Fetched<U> {
+        match self {
+            Self::Found(found) => Fetched::Found(change(found)),
+            Self::Absent => Fetched::Absent,
+            Self::Unknown(problem) => Fetched::Unknown(problem),
+        }
+    }
+
+    /// `None` means that the message is absent. The error is a 503.
+    pub fn known(self) -> Result<Option<T>, Problem> {
+        match self {
+            Self::Found(found) => Ok(Some(found)),
+            Self::Absent => Ok(None),
+            Self::Unknown(problem) => Err(problem),
+        }
+    }
+}
+
+pub struct Relays {
+    member: MemberId,
+    /// The nearest comes first.
+    pub links: Vec<Link>,
+    /// Asks the ledger whether one site serves alone.
+    ask_for_grant: Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>,
+    last_grant: Mutex<Option<(bool, Instant)>>,
+}
+
+impl Relays {
+    /// Returns once each relay has been reached, or has been found to be down.
+    pub async fn new(member: MemberId, links: Vec<Link>, client: Client) -> anyhow::Result<Self> {
+        let distinct = BTreeSet::from_iter(links.iter().map(|link| &link.address)).len();
+        ensure!(distinct == links.len(), "a relay is named twice");
+        ensure!(
+            links.len().is_multiple_of(2),
+            "a message must reach both sites, so give --relay for each relay of both, and as many for one as for the other"
+        );
+        if links.len() == 2 {
+            tracing::warn!(
+                event = "two_relays",
+                "with only two relays, no payment can be sent while either is down; the house should run two in each site"
+            );
+        }
+        join_all(links.iter().map(Link::first_attempt)).await;
+        let ask_for_grant = Box::new(move || {
+            let client = client.clone();
+            async move { client.status().await.is_ok_and(|it| it.grant.is_some()) }.boxed()
+        });
+        Ok(Self { member, links, ask_for_grant, last_grant: Mutex::default() })
+    }
+
+    /// Succeeds once a quorum has these bytes on its disks. The other relays still get their copies.
+    pub async fn store(&self, key: &str, to: MemberId, message: &Bytes) -> Result<(), Problem> {
+        // A return's key is no digest, so a second text could otherwise reach a relay that missed the first.
+        if !is_digest(key)
+            && let Fetched::Found(first) =
+                self.fetch((self.member, key), Lane::Payments, |_| true).await
+            && first != message
+        {
+            return Err(Problem::conflict());
+        }
+        let put = async |link: &Link| link.put(key, to, message.clone()).await.map_err(at(link));
+        let mut puts = FuturesUnordered::from_iter(self.links.iter().map(put));
+        let (mut copies, mut conflicts, mut failures) = (0, 0, Vec::new());
+        while !puts.is_empty() {
+            let answer = timeout(STALLED_AFTER, puts.next()).await.ok().flatten();
+            let are_others_out = answer.is_none() || puts.is_empty();
+            match answer {
+                Some(Ok(true)) => copies += 1,
+                Some(Ok(false)) => conflicts += 1,
+                Some(Err(why)) => failures.push(why),
+                None => {}
+            }
+            if self.is_majority(copies) || are_others_out && self.is_quorum(copies).await {
+                return Ok(());
+            }
+        }
+        if 2 * conflicts >= self.links.len() {
+            return Err(Problem::conflict());
+        }
+        Err(no_relay("too few relays take the message; send the same bytes again", &failures))
+    }
+
+    /// Asks one relay after another, and goes on to the next as soon as one lacks the message or stalls.
+    /// Bytes that are not right count as none.
+    pub async fn fetch(
+        &self,
+        (sender, key): (MemberId, &str),
+        lane: Lane,
+        is_right: impl Fn(&[u8]) -> bool,
+    ) -> Fetched<Bytes> {
+        // A minority can have another text of a return, from an attempt that was never acknowledged.
+        let enough = if is_digest(key) { 1 } else { self.links.len() / 2 };
+        let get = async |link: &Link| link.get(sender, key, lane).await.map_err(at(link));
+        let (mut unasked, mut asked) = (self.links.iter(), FuturesUnordered::new());
+        let mut votes = BTreeMap::<Bytes, usize>::new();
+        let (mut answers, mut is_any_sure, mut failures) = (0, false, Vec::new());
+        loop {
+            let link = unasked.next();
+            asked.extend(link.map(get));
+            let answer = tokio::select! {
+                biased;
+                answer = asked.next() => answer,
+                () = stall_of(link) => None,
+            };
+            let are_others_out = unasked.len() == 0 && (answer.is_none() || asked.is_empty());
+            answers += usize::from(matches!(answer, Some(Ok(_))));
+            match answer {
+                Some(Ok(Answer::Has(text))) if is_right(&text) => {
+                    let count = votes.entry(text.clone()).or_default();
+                    *count += 1;
+                    if *count >= enough {
+                        return Fetched::Found(text);
+                    }
+                }
+                Some(Ok(Answer::Has(_) | Answer::Lacks)) => is_any_sure = true,
+                Some(Ok(Answer::LacksSoFar)) => failures.push("one is catching up".into()),
+                Some(Err(why)) => failures.push(why),
+                None => {}
+            }
+            if are_others_out && (is_any_sure || !votes.is_empty()) && self.is_quorum(answers).await
+            {
+                let commonest = votes.into_iter().max_by_key(|(_, count)| *count);
+                return commonest.map_or(Fetched::Absent, |(text, _)| Fetched::Found(text));
+            }
+            if are_others_out && asked.is_empty() {
+                let message = "too few relays say whether they have a message; try again";
+                return Fetched::Unknown(no_relay(message, &failures));
+            }
+        }
+    }
+
+    /// Says which relays take messages, unless they are too few for a payment.
+    pub async fn readiness(&self) -> Result<BTreeMap<&str, bool>, Problem> {
+        let takes = join_all(self.links.iter().map(Link::takes_messages)).await;
+        let relays = BTreeMap::from_iter(self.links.iter().map(|link| &*link.address).zip(takes));
+        let out =
+            Vec::from_iter(relays.iter().filter(|it| !it.1).map(|it| format!("not {}", it.0)));
+        if !self.is_quorum(relays.len() - out.len()).await {
+            return Err(no_relay("too few relays take messages", &out));
+        }
+        Ok(relays)
+    }
+
+    fn is_majority(&self, count: usize) -> bool {
+        2 * count > self.links.len()
+    }
+
+    async fn is_quorum(&self, count: usize) -> bool {
+        self.is_majority(count)
+            || 2 * count == self.links.len() && count >= 2 && self.serves_one_site_alone().await
+    }
+
+    async fn serves_one_site_alone(&self) -> bool {
+        let mut last = self.last_grant.lock().await;
+        match *last {
+            Some((is_alone, at)) if at.elapsed() < GRANT_TRUSTED_FOR => is_alone,
+            _ => last.insert(((self.ask_for_grant)().await, Instant::now())).0,
+        }
+    }
+}
+
+/// Without a link, every relay has been asked, and those that have yet to answer get a little more time.
+async fn stall_of(link: Option<&Link>) {
+    match link {
+        Some(link) => link.stall().await,
+        None => sleep(STALLED_AFTER).await,
+    }
+}
+
+fn at(link: &Link) -> impl Fn(anyhow::Error) -> String {
+    move |why| format!("{}: {why:#}", link.address)
+}
+
+pub fn no_relay(message: &str, failures: &[String]) -> Problem {
+    retry("no_relay", format!("{message} ({})", failures.join("; ")))
+}

@@ -1,0 +1,114 @@
+"""The ISO 20022 relays lose no message, and no gateway takes a relay's silence for an answer."""
+
+import json
+import time
+import uuid
+from typing import Any
+
+import pytest
+from test_iso20022 import RELAYS, Bank, House, Payment, digest, find, until
+
+
+@pytest.fixture
+def house(lab: Any) -> House:
+    return House(lab)
+
+
+def refusal(bank: Bank, *request: Any) -> tuple[int, str]:
+    status, text, _ = bank.once(*request)
+    return status, "" if status == 200 else json.loads(text).get("reason", "")
+
+
+def status_of(house: House, relay: str, member: int | None = None) -> Any:
+    return json.loads(house.relay(relay, member, "GET", "/v1/status")[1])
+
+
+def await_copies(house: House, relay: str) -> None:
+    """Returns once the relay says that it has all that its peers have now."""
+    began = time.monotonic()
+
+    def is_up_to_date() -> bool:
+        lags = [it["behind_ms"] for it in status_of(house, relay)["peers"]]
+        return None not in lags and (time.monotonic() - began) * 1000 > max(lags) + 1000
+
+    until(is_up_to_date)
+
+
+def test_nothing_is_voided_dropped_or_left_unlabelled_for_want_of_a_message(house: House) -> None:
+    payer, payee, lab = house.payer, house.payee, house.lab
+    paid, waiting, without, refused = Payment(), Payment(), Payment(), Payment()
+    house.settle(paid)
+    lab.operate("cutoff", "take")
+    assert payer.send(waiting.message("pacs.008")) == "PDNG"
+    house.hold_without_gateway(without, without.message("pacs.008"))
+    forged = paid.message("camt.056", ("RECALL-1", "FORGED"))
+    assert house.relay("a", 9, "PUT", f"/v1/messages/recall.{digest(forged, 27)}?to=8", forged)[0] == 201
+
+    # New gateways remember no message, and reach no relay.
+    lab.run("kill", "relays")
+    house.reconfigure(timeout_seconds=600)
+    for bank, *request in [
+        (payee, "GET", "/iso/inbox"),
+        (payee, "GET", "/iso/statements/34"),
+        (payee, "GET", "/readyz"),
+        (payee, "POST", "/iso/messages", waiting.message("pacs.002")),
+        (payer, "POST", "/iso/messages", refused.message("pacs.008")),
+    ]:
+        assert refusal(bank, *request) == (503, "no_relay"), request[:2]
+    assert payer.send(paid.message("pacs.008")) == "ACSC"
+
+    lab.run("start", "relays")
+    assert payer.send(refused.message("pacs.028")) == "404 unknown_transfer"
+    assert payee.receive("pacs.008", waiting)["xml"].encode() == waiting.message("pacs.008")
+    assert payee.send(waiting.message("pacs.002")) == "ACSC"
+    assert find(payee.receive("pacs.002", paid)["tree"], "OrgnlTxId") == paid.tx_id
+    assert paid.tx_id in payee.call("GET", "/iso/statements/34")[1]
+    unmatched = until(lambda: [it for it in payee.inbox if it["type"] == "unmatched"] or payee.read())
+    assert unmatched[0]["xml"].encode() == forged and not payee.has("camt.056", paid)
+
+    # A hold without a message is not shown, and cannot be accepted. The bank can take it through the API.
+    assert payee.ending(waiting) == "ACSC" and not payee.has("pacs.008", without)
+    assert payee.send(without.message("pacs.002")) == "400 no_message"
+    lab.operate("post", without.id, "--member", 8)
+    assert payer.ending(without) == "ACSC"
+
+
+def test_a_message_is_in_both_sites_or_on_two_disks_and_outlives_any_one(house: House) -> None:
+    payer, payee, lab = house.payer, house.payee, house.lab
+    first, second, third = Payment(), Payment(), Payment()
+    path = f"/v1/messages/7/{digest(first.message('pacs.008'), 27)}"
+
+    # Both sites serve, so the relays of one are not enough. With one of the other site's, they are.
+    lab.run("kill", "relays-b")
+    assert refusal(payer, "POST", "/iso/messages", first.message("pacs.008")) == (503, "no_relay")
+    lab.run("start", "relay-b2")
+    house.settle(first)
+    until(lambda: house.relay("a", 9, "GET", path)[0] != 503)
+    assert [house.relay("a", it, "GET", path)[0] for it in (7, 8, 9)] == [200, 200, 404]
+    assert house.relay("a", 8, "GET", "/v1/messages")[0] == 403
+    assert house.relay("a", 7, "PUT", path.replace("/7/", "/") + "?to=8", b"other")[0] == 409
+    assert [status_of(house, "a", it)["used_bytes"].keys() for it in (7, 8)] == [{"7"}, set()]
+
+    # Site a goes on alone, and a return without a message does not hold up the inbox. One disk is too few.
+    lab.run("kill", "b")
+    assert [payer.send(second.message(it)) for it in ("pacs.008", "camt.056")] == ["PDNG", "202"]
+    lab.operate("return", first.id, "--member", 8, "--amount", 30, "--return-id", uuid.uuid4())
+    assert payer.receive("pacs.004", first)["stand_in"]
+    lab.run("wipe", "relay-a")
+    assert refusal(payer, "POST", "/iso/messages", third.message("pacs.008")) == (503, "no_relay")
+
+    # The empty relay does not deny a message, and all are refilled from the one disk that is left.
+    lab.run("pause", "relay-a2")
+    lab.run("start", "relay-a")
+    status, text = house.relay("a", 8, "GET", path)
+    assert (status, json.loads(text)["reason"]) == (503, "catching_up")
+    lab.run("resume", "relay-a2")
+    lab.run("start", "b")
+    for relay in RELAYS:
+        await_copies(house, relay)
+    lab.run("wipe", "relay-a2")
+    for family in ("pacs.008", "camt.056"):
+        assert payee.receive(family, second)["xml"].encode() == second.message(family)
+
+    lab.operate("certs", "revoke", "--member", 8)
+    until(lambda: house.relay("a", 8, "GET", path)[0] == 401)
