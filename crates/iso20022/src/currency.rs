@@ -4,7 +4,7 @@
 use model::Amount;
 use wire::Problem;
 
-use crate::read::{Money, quote};
+use crate::read::{Money, Sums, quote};
 
 /// The schemas allow no more.
 const DECIMALS_MAX: u8 = 5;
@@ -26,6 +26,17 @@ impl Currency {
 
     pub(crate) fn code(&self) -> &str {
         &self.code
+    }
+
+    pub(crate) fn sum(&self, Sums { money, totals }: &Sums) -> Result<Amount, Problem> {
+        let amount = self.amount(money)?;
+        for total in totals {
+            if self.amount(total)? != amount {
+                let message = "the group header's total or CtrlSum is not the transaction's amount";
+                return Err(Problem::invalid("invalid_amount", message));
+            }
+        }
+        Ok(amount)
     }
 
     pub(crate) fn amount(&self, Money { currency, text }: &Money) -> Result<Amount, Problem> {

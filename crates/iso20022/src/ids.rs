@@ -5,7 +5,10 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use model::{Amount, MemberId, ReasonCode, Reference, ReturnId, TransferId};
+use model::{
+    AccountId, Amount, HoldNews, Line, MemberId, PostingCause, ReasonCode, Reference, ReturnId,
+    TransferId,
+};
 use sha2::{Digest, Sha256};
 
 /// The part of a reference by which a payment's `EndToEndId` can be searched for.
@@ -50,9 +53,46 @@ pub fn key_of_return(
     format!("return.{}", key_of(terms.as_bytes()))
 }
 
+/// Where a bank keeps its own pacs.008 that was refused because a payment to that bank has the ID.
+pub fn key_of_onward(id: TransferId) -> String {
+    format!("onward.{:032x}", id.0)
+}
+
+/// Names a posting by what it says. It leaves out its time and the number of its step, because those change
+/// if a restore loses the posting and it is made again.
+pub fn event_of_posting(posting: &Line) -> String {
+    let detail = posting.detail.as_deref();
+    let cause = match detail.map_or(PostingCause::Pay { leg: 0 }, |it| it.cause) {
+        PostingCause::Return(label) => wire::text::of_return_id(label.return_id),
+        other => format!("{}.{}", other.step_number(), other.leg()),
+    };
+    let counterparty = posting.counterparty.map_or(0, AccountId::get);
+    let what = format!("{cause}:{counterparty}:{}", posting.change);
+    event(
+        posting.transfer,
+        posting.account,
+        &what,
+        detail.map(|it| it.reference).unwrap_or_default(),
+    )
+}
+
+/// Names the beginning of a hold, or an end without a posting, as the owner of this account is told of it.
+pub fn event_of_hold(hold: &HoldNews, account: AccountId, has_ended: bool) -> String {
+    event(hold.transfer, account, if has_ended { "rejected" } else { "held" }, hold.reference)
+}
+
+fn event(id: TransferId, account: AccountId, what: &str, reference: Reference) -> String {
+    let (id, reference) = (wire::text::of_id(id), reference.get().unwrap_or_default());
+    key_of(format!("{id}:{account}:{what}:{reference}").as_bytes())
+}
+
 /// What the reference of a payment with this `EndToEndId` begins with.
 pub fn reference_prefix(end_to_end_id: &str) -> String {
     short_digest(end_to_end_id.as_bytes(), END_TO_END_LEN)
+}
+
+pub fn has_end_to_end(reference: &Reference, end_to_end_id: &str) -> bool {
+    reference.get().is_some_and(|it| it.starts_with(&reference_prefix(end_to_end_id)))
 }
 
 pub fn reference(end_to_end_id: &str, message: &[u8]) -> Reference {

@@ -3,45 +3,44 @@
 
 use bytes::Bytes;
 use client::PaymentAnswer;
-use model::{AccountId, BadStep, FollowUp, MemberId, ReasonCode, StepOutcome, TransferId};
-use service::PaymentHistory;
-use wire::{Class, Problem};
+use model::{BadStep, FollowUp, MemberId, ReasonCode, ReturnLabel, StepOutcome, TransferId};
+use service::{PaymentHistory, StepKind, StepResult};
+use wire::Problem;
 
 use super::Gateway;
+use super::delivery::Mismatch;
+use super::relays::Fetched;
+use super::resolver::{Matched, Purpose, given, unknown_payment, wrong_original};
 use crate::http::Failure;
 use crate::ids;
-use crate::read::{Name, Original, Return};
-use crate::relay::RECALL_PREFIX;
-use crate::write::Report;
+use crate::read::{Kind, Labels, Original, Return, unsupported_term};
+use crate::relay::{Lane, RECALL_PREFIX};
+use crate::write::{Report, Written};
 
 impl Gateway {
-    pub(super) async fn accept(&self, original: &Original) -> Result<Report, Failure> {
-        let id = self.incoming(original)?;
-        if self.recent.get(&id).is_some_and(|recent| recent.is_checked) {
-            return self.end_hold(id, FollowUp::Post(None)).await;
-        }
-        let history = self.require(id).await?;
-        let payment = history.terms.payment;
-        // The ledger's answer tells a payer, or the payee of a hold that has ended, what it must know.
-        let step = match history.state().outcome {
-            StepOutcome::Held => {
-                match self.checked_message(payment.first_leg(), payment.reference).await.known()? {
-                    Some(Ok(_)) => FollowUp::Post(None),
-                    Some(Err(mismatch)) => FollowUp::Void(mismatch.code()),
-                    None => return Err(no_message().into()),
-                }
+    pub(super) async fn accept(&self, original: &Original) -> Result<Written, Failure> {
+        let payment = self.resolve(original, Purpose::Verdict, self.member).await?;
+        let step = match &payment.message {
+            Fetched::Found(Ok(summary)) if summary.describes(payment.hold) => FollowUp::Post(None),
+            Fetched::Found(_) => FollowUp::Void(Mismatch.code()),
+            // The ledger can only say how the hold has ended, or that there was none.
+            _ if self.history(&payment).await?.state().outcome != StepOutcome::Held => {
+                FollowUp::Post(None)
             }
-            _ => FollowUp::Post(None),
+            Fetched::Absent => return Err(no_message().into()),
+            Fetched::Unknown(why) => return Err(why.clone().into()),
         };
-        self.end_hold(id, step).await
+        Ok(self.end_hold(payment.hold.id, step).await?.write(&payment.labels, &self.currency))
     }
 
     pub(super) async fn reject(
         &self,
         original: &Original,
         code: ReasonCode,
-    ) -> Result<Report, Failure> {
-        self.end_hold(self.incoming(original)?, FollowUp::Void(code)).await
+    ) -> Result<Written, Failure> {
+        let payment = self.resolve(original, Purpose::Verdict, self.member).await?;
+        let report = self.end_hold(payment.hold.id, FollowUp::Void(code)).await?;
+        Ok(report.write(&payment.labels, &self.currency))
     }
 
     /// Reports how the hold has ended, even if a rival ended it.
@@ -54,29 +53,89 @@ impl Gateway {
         }
     }
 
-    /// A `TxId` is taken for the asking member's own, unless the request names the debtor's agent.
-    pub(super) async fn status(&self, original: &Original) -> Result<Report, Failure> {
-        let payer = self.directory.member(&original.debtor_agent).unwrap_or(self.member);
-        Ok(self.present_state(&self.require(original.name.id(payer)).await?))
+    pub(super) async fn status(&self, original: &Original) -> Result<Written, Failure> {
+        let payment = self.resolve(original, Purpose::Question, self.member).await?;
+        let history = self.history(&payment).await?;
+        if payment.kind == Kind::Return {
+            return self.status_of_return(original, payment, &history).await;
+        }
+        Ok(self.present_state(&history).write(&payment.labels, &self.currency))
+    }
+
+    /// The question names the return as the report about it does: by its `RtrId`, or else its `MsgId`.
+    async fn status_of_return(
+        &self,
+        question: &Original,
+        payment: Matched,
+        history: &PaymentHistory,
+    ) -> Result<Written, Failure> {
+        let [instruction, message_id] = [&question.instruction, &question.message_id].map(given);
+        let name = instruction.or(message_id).unwrap_or_default();
+        let (label, result) = return_named(history, name).ok_or_else(unknown_return)?;
+        let terms = (payment.hold.id, label, result.amount);
+        let parties = payment.parties.map(|it| it.unwrap_or(self.member));
+        let labels = match self.message_of_return(terms, parties, Lane::Background).await? {
+            Some((_, stored, _))
+                if message_id.is_none_or(|it| stored.labels.message_id() == Some(it)) =>
+            {
+                stored.labels
+            }
+            Some(_) => {
+                return Err(wrong_original("the return with this RtrId has another MsgId").into());
+            }
+            // Without a type, the report would pass for one about the payment.
+            None => Labels {
+                message: Some((
+                    instruction.map_or(name, |_| "NOTPROVIDED").into(),
+                    "pacs.004".into(),
+                )),
+                instruction: instruction.map(Into::into),
+                ..Labels::default()
+            },
+        };
+        Ok(self.report_return(payment, labels, label, result))
     }
 
     pub(super) async fn give_back(
         &self,
         message: &Return,
         bytes: &Bytes,
-    ) -> Result<Report, Failure> {
-        let (id, amount) = (
-            self.incoming(&message.original)?,
-            self.amount(&message.money, message.total.as_ref())?,
-        );
-        let payment = self.require(id).await?.terms.payment;
-        let payer = self.other_party(payment.legs.first().credit, payment.debit).await?;
+    ) -> Result<Written, Failure> {
+        let amount = self.currency.sum(&message.sums)?;
+        let payment = self.resolve(&message.original, Purpose::Return, self.member).await?;
+        let (id, history) = (payment.hold.id, self.history(&payment).await?);
+        // The relays keep a return's first text, so one that is sure to be refused must not reach them.
+        if history.state().outcome != StepOutcome::Settled {
+            return Err(refusal(PaymentAnswer::Invalid(BadStep::NotSettled)).into());
+        }
+        if return_named(&history, &message.name).is_none()
+            && self.terms_now(&message.terms)?.deadline.is_some()
+        {
+            return Err(unsupported_term("a return can have no time limit in SttlmTmReq").into());
+        }
         let (return_id, code) = (ids::return_id(&message.name), message.code);
-        self.relays.store(&ids::key_of_return(id, return_id, amount, code), payer, bytes).await?;
+        let key = ids::key_of_return(id, return_id, amount, code);
+        self.relays.store(&key, listed(payment.parties[0])?, bytes).await?;
         match self.client.follow_up(id, FollowUp::Return(return_id, amount, code)).await? {
-            PaymentAnswer::Decided { result, .. } => Ok(Report::of_step(id, result, code)),
+            PaymentAnswer::Decided { result, .. } => {
+                let label = ReturnLabel { number: result.number, return_id, code };
+                Ok(self.report_return(payment, message.labels.clone(), label, result))
+            }
             refused => Err(refusal(refused).into()),
         }
+    }
+
+    fn report_return(
+        &self,
+        payment: Matched,
+        own: Labels,
+        label: ReturnLabel,
+        result: StepResult,
+    ) -> Written {
+        let labels =
+            Labels { message: own.message, instruction: own.instruction, ..payment.labels };
+        let report = Report::of_step(payment.hold.id, result, label.code);
+        Report { of_return: Some(label.return_id), ..report }.write(&labels, &self.currency)
     }
 
     /// Returns the key under which the payee's inbox will have it.
@@ -85,14 +144,12 @@ impl Gateway {
         original: &Original,
         bytes: &Bytes,
     ) -> Result<String, Failure> {
-        let history = self.require(original.name.id(self.member)).await?;
-        let payment = history.terms.payment;
-        if is_declined(&history) {
+        let payment = self.resolve(original, Purpose::Recall, self.member).await?;
+        if let StepOutcome::Declined(_) = self.history(&payment).await?.steps[0].1.outcome {
             let message = "the payment was declined, so its payee knows nothing of it";
             return Err(Problem::invalid("not_settled", message).into());
         }
-        self.pass_on(self.other_party(payment.debit, payment.legs.first().credit).await?, bytes)
-            .await
+        self.pass_on(listed(payment.parties[1])?, bytes).await
     }
 
     pub(super) async fn answer_recall(
@@ -100,9 +157,8 @@ impl Gateway {
         original: &Original,
         bytes: &Bytes,
     ) -> Result<String, Failure> {
-        let payment = self.require(self.incoming(original)?).await?.terms.payment;
-        self.pass_on(self.other_party(payment.legs.first().credit, payment.debit).await?, bytes)
-            .await
+        let payment = self.resolve(original, Purpose::RecallAnswer, self.member).await?;
+        self.pass_on(listed(payment.parties[0])?, bytes).await
     }
 
     async fn pass_on(&self, to: MemberId, bytes: &Bytes) -> Result<String, Failure> {
@@ -110,53 +166,20 @@ impl Gateway {
         self.relays.store(&key, to, bytes).await?;
         Ok(super::recalls::inbox_key(self.member, &key))
     }
-
-    /// The owner of `theirs`, provided that `own` is this member's account.
-    async fn other_party(&self, own: AccountId, theirs: AccountId) -> Result<MemberId, Failure> {
-        if !self.owns(own).await? {
-            let message =
-                "only the payer may recall a payment, and only the payee may answer or return";
-            return Err(Problem::new(Class::Forbidden, "forbidden", message).into());
-        }
-        let unlisted = || {
-            let message = format!("the directory does not have the other party's account {theirs}");
-            Problem::invalid("unknown_agent", message).into()
-        };
-        self.directory.owner(theirs).ok_or_else(unlisted)
-    }
-
-    /// The ID of the payment that its payee's message names. Schemes differ in whether such a message swaps
-    /// the payment's agents, so the payer is whichever of the two is not this member.
-    fn incoming(&self, original: &Original) -> Result<TransferId, Problem> {
-        let payer = match original.agents.each_ref().map(|agent| self.directory.member(agent)) {
-            [_, Some(other)] | [Some(other), _] if other != self.member => Some(other),
-            [Some(me), Some(_)] => Some(me),
-            _ => self.directory.member(&original.debtor_agent),
-        };
-        match (&original.name, payer) {
-            (Name::Uetr(id), _) => Ok(*id),
-            (name, Some(payer)) => Ok(name.id(payer)),
-            (_, None) => Err(Problem::invalid(
-                "invalid_id",
-                "without OrgnlUETR, the message must name the payer's agent as the directory has it: in \
-                 InstdAgt, Assgne or OrgnlTxRef/DbtrAgt",
-            )),
-        }
-    }
-
-    async fn require(&self, id: TransferId) -> Result<PaymentHistory, Failure> {
-        self.look_up(id).await?.ok_or_else(|| unknown_payment().into())
-    }
 }
 
-fn no_message() -> Problem {
-    let message = "this hold has no pacs.008 at the relays, or the directory lacks its payer's account, so \
-        it cannot be accepted here; reject it, or let it expire";
-    Problem::invalid("no_message", message)
+fn return_named(history: &PaymentHistory, name: &str) -> Option<(ReturnLabel, StepResult)> {
+    history.steps.iter().find_map(|&(kind, result)| match kind {
+        StepKind::Return(return_id, code) if return_id == ids::return_id(name) => {
+            Some((ReturnLabel { number: result.number, return_id, code }, result))
+        }
+        _ => None,
+    })
 }
 
-fn is_declined(history: &PaymentHistory) -> bool {
-    matches!(history.steps[0].1.outcome, StepOutcome::Declined(_))
+fn listed(party: Option<MemberId>) -> Result<MemberId, Problem> {
+    let message = "the directory does not have the other party's account";
+    party.ok_or_else(|| Problem::invalid("unknown_agent", message))
 }
 
 fn refusal(answer: PaymentAnswer) -> Problem {
@@ -166,8 +189,14 @@ fn refusal(answer: PaymentAnswer) -> Problem {
     }
 }
 
-fn unknown_payment() -> Problem {
-    let message = "you have no such payment so far, but one that is under way may still settle. Name a \
-        payment by OrgnlUETR if it had a UETR, and otherwise by OrgnlTxId and the payer's agent";
+fn no_message() -> Problem {
+    let message = "this hold has no pacs.008 at the relays, or the directory lacks its payer's account, so \
+        it cannot be accepted here; reject it, or let it expire";
+    Problem::invalid("no_message", message)
+}
+
+fn unknown_return() -> Problem {
+    let message = "the payment has no such return so far, but one that is under way may still settle. \
+        Give its RtrId as OrgnlInstrId, or else its MsgId as OrgnlMsgId";
     Problem { message: message.into(), ..Problem::unknown_transfer() }
 }

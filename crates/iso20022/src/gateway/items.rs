@@ -5,15 +5,16 @@ use base64::engine::general_purpose::STANDARD;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use model::{
-    AccountId, Amount, FollowUp, HoldEvent, HoldNews, Line, MemberId, Notice, PostingCause,
-    ReturnLabel, StepKey, Transfer, TransferId,
+    Amount, FollowUp, HoldEvent, HoldNews, Line, MemberId, Notice, PostingCause, StepKey, Transfer,
+    TransferId,
 };
 use serde::Serialize;
 use service::FeedPage;
 use wire::{Problem, text};
 
 use super::Gateway;
-use super::delivery::Stored;
+use super::delivery::{Stored, Summary};
+use super::resolver::{Purpose, final_refusal};
 use crate::http::Failure;
 use crate::ids;
 use crate::read::{self, Content, Message};
@@ -26,7 +27,8 @@ const LABELLED_AT_ONCE: usize = 32;
 
 #[derive(Serialize)]
 pub struct Item {
-    key: String,
+    #[serde(flatten)]
+    names: Names,
     #[serde(rename = "type")]
     kind: String,
     payment: String,
@@ -42,30 +44,54 @@ pub struct Item {
     base64: Option<String>,
 }
 
-impl Item {
-    fn written(key: String, id: TransferId, Written { kind, xml }: Written) -> Self {
-        Self {
-            key,
-            kind: kind.into(),
-            payment: text::of_id(id),
-            expires: None,
-            stand_in: false,
-            xml,
-            base64: None,
-        }
+#[derive(Serialize)]
+struct Names {
+    /// It has the number of a step, so a restore can give it to another message. It stays for the hubs that
+    /// have stored it, to which an inbox with other keys would look new.
+    key: String,
+    /// It follows from what has happened, so it keeps its meaning in a restored ledger.
+    event: String,
+}
+
+impl Names {
+    fn of_posting(posting: &Line) -> Self {
+        Self { key: Entry::key_of(posting), event: ids::event_of_posting(posting) }
     }
 
-    fn relayed(key: String, id: TransferId, kind: String, bytes: &[u8]) -> Self {
-        let xml =
-            read::decode(bytes).unwrap_or_else(|_| String::from_utf8_lossy(bytes)).into_owned();
+    /// The key has the form of a posting's. A hold ends with a notice or with a posting, but never both.
+    fn of_notice(&Notice { account, hold, .. }: &Notice) -> Self {
+        let has_ended = !matches!(hold.event, HoldEvent::Held { .. });
+        let step = if has_ended { StepKey::ENDING } else { 0 };
+        let key = format!("{}/{step}/0/{account}", text::of_id(hold.transfer));
+        Self { key, event: ids::event_of_hold(&hold, account, has_ended) }
+    }
+
+    /// A recall's key has its digest already.
+    fn of_recall(key: String) -> Self {
+        Self { event: key.clone(), key }
+    }
+}
+
+impl Item {
+    fn new(names: Names, id: TransferId, kind: String, xml: String) -> Self {
+        let payment = text::of_id(id);
+        Self { names, kind, payment, expires: None, stand_in: false, xml, base64: None }
+    }
+
+    fn written(names: Names, id: TransferId, Written { kind, xml }: Written) -> Self {
+        Self::new(names, id, kind.into(), xml)
+    }
+
+    fn relayed(names: Names, id: TransferId, kind: String, bytes: &[u8]) -> Self {
+        let xml = read::decode(bytes).unwrap_or_else(|_| String::from_utf8_lossy(bytes));
         let base64 = (xml.as_bytes() != bytes).then(|| STANDARD.encode(bytes));
-        Self { key, kind, payment: text::of_id(id), expires: None, stand_in: false, xml, base64 }
+        Self { base64, ..Self::new(names, id, kind, xml.into_owned()) }
     }
 }
 
 impl Gateway {
     /// Fails if any message is out of reach, since the page would otherwise lack it for good.
-    pub(super) async fn items_of(&self, page: &FeedPage) -> Result<Vec<Item>, Problem> {
+    pub(super) async fn items_of(&self, page: &FeedPage) -> Result<Vec<Item>, Failure> {
         // The notices go first, so that the postings of the same payments find their labels remembered.
         let notices = try_join_all(page.notices.iter().map(|it| self.of_notice(it))).await?;
         let postings = try_join_all(page.postings.iter().map(|it| self.of_posting(it))).await?;
@@ -74,7 +100,7 @@ impl Gateway {
 
     async fn of_notice(
         &self,
-        &Notice { account, hold, .. }: &Notice,
+        notice @ &Notice { account, hold, .. }: &Notice,
     ) -> Result<Option<Item>, Problem> {
         let HoldNews { transfer: id, debit, first, reference, event, time, .. } = hold;
         let HoldEvent::Held { expires } = event else {
@@ -86,14 +112,10 @@ impl Gateway {
                 );
                 return Ok(None);
             };
-            let report = Report { id, step: StepKey::ENDING, status, amount: first.amount, time };
-            let labels = self.labels(id, debit, reference, Lane::Payments).await?;
+            let report = Report { id, of_return: None, status, amount: first.amount, time };
+            let labels = self.any_summary(id, debit, reference, Lane::Payments).await?.labels;
             let written = report.write(&labels, &self.currency);
-            return Ok(Some(Item::written(
-                key_of_notice(id, StepKey::ENDING, account),
-                id,
-                written,
-            )));
+            return Ok(Some(Item::written(Names::of_notice(notice), id, written)));
         };
         if account != first.credit {
             return Ok(None);
@@ -105,7 +127,7 @@ impl Gateway {
         };
         match self.checked_message(hold, reference).await.known()? {
             Some(Ok(Stored { kind, bytes, .. })) => {
-                let item = Item::relayed(key_of_notice(id, 0, account), id, kind, &bytes);
+                let item = Item::relayed(Names::of_notice(notice), id, kind, &bytes);
                 return Ok(Some(Item { expires: Some(write::time_text(expires)), ..item }));
             }
             Some(Err(mismatch)) => {
@@ -122,67 +144,43 @@ impl Gateway {
         Ok(None)
     }
 
-    async fn of_posting(&self, posting: &Line) -> Result<Item, Problem> {
-        let (id, key) = (posting.transfer, Entry::key_of(posting));
+    async fn of_posting(&self, posting: &Line) -> Result<Item, Failure> {
+        let (id, names) = (posting.transfer, Names::of_posting(posting));
         let amount: Amount =
             posting.change.unsigned_abs().try_into().expect("a posting moves an amount");
-        let cause = posting.detail.as_ref().map(|detail| detail.cause);
-        let is_return_to_me = |label| (posting.change > 0).then_some(label);
-        let returned = if let Some(PostingCause::Return(label)) = cause {
-            is_return_to_me(label)
-        } else {
-            None
-        };
-        if let Some(label) = returned
-            && let Some(item) = self.payees_own_return(posting, label, amount).await?
-        {
-            return Ok(item);
-        }
-        let entry = self.entry(posting.clone(), Lane::Payments).await?;
-        let written = match (cause, returned) {
-            (_, Some(label)) => {
-                write::payment_return(posting, label, &entry.labels, &self.currency)
+        match posting.detail.as_ref().map(|detail| detail.cause) {
+            Some(PostingCause::Return(label)) if posting.change > 0 => {
+                if let Some(payee) = posting.counterparty.and_then(|it| self.directory.owner(it))
+                    && let Some((kind, _, bytes)) = self
+                        .message_of_return(
+                            (id, label, amount),
+                            [self.member, payee],
+                            Lane::Payments,
+                        )
+                        .await?
+                {
+                    return Ok(Item::relayed(names, id, kind, &bytes));
+                }
+                let labels = self.summary_of(posting, Lane::Payments).await?.labels;
+                let written = write::payment_return(posting, label, &labels, &self.currency);
+                Ok(Item { stand_in: true, ..Item::written(names, id, written) })
             }
-            (Some(PostingCause::Post { leg: 0 }), _) => {
-                let report = Report {
-                    id,
-                    step: StepKey::ENDING,
-                    status: Status::Settled,
-                    amount,
-                    time: posting.time,
+            Some(PostingCause::Post { leg: 0 }) => {
+                let summary = self.summary_of(posting, Lane::Payments).await?;
+                // A posting does not say how much was held, so only the message or the ledger can.
+                let held = match summary.amount {
+                    Some(asked) if asked == amount => asked,
+                    _ => self.require(id).await?.steps[0].1.amount,
                 };
-                report.write(&entry.labels, &self.currency)
+                let status = Status::of_post(amount, held);
+                let report = Report { id, of_return: None, status, amount, time: posting.time };
+                Ok(Item::written(names, id, report.write(&summary.labels, &self.currency)))
             }
-            _ => write::notification(&entry, &self.currency),
-        };
-        Ok(Item { stand_in: returned.is_some(), ..Item::written(key, id, written) })
-    }
-
-    async fn payees_own_return(
-        &self,
-        posting: &Line,
-        label: ReturnLabel,
-        amount: Amount,
-    ) -> Result<Option<Item>, Problem> {
-        let id = posting.transfer;
-        let Some(payee) = posting.counterparty.and_then(|it| self.directory.owner(it)) else {
-            return Ok(None);
-        };
-        let kind_if_right = |bytes: &[u8]| {
-            let Ok(Message { kind, content: Content::Return(it) }) = Message::read(bytes) else {
-                return None;
-            };
-            let terms = (it.original.name.id(self.member), ids::return_id(&it.name), it.code);
-            let is_right = terms == (id, label.return_id, label.code)
-                && self.amount(&it.money, it.total.as_ref()) == Ok(amount);
-            is_right.then_some(kind)
-        };
-        let key = ids::key_of_return(id, label.return_id, amount, label.code);
-        let fetched =
-            self.relays.fetch((payee, &key), Lane::Payments, |it| kind_if_right(it).is_some());
-        Ok(fetched.await.known()?.and_then(|bytes| {
-            Some(Item::relayed(Entry::key_of(posting), id, kind_if_right(&bytes)?, &bytes))
-        }))
+            _ => {
+                let entry = self.entry(posting.clone(), Lane::Payments).await?;
+                Ok(Item::written(names, id, write::notification(&entry, &self.currency)))
+            }
+        }
     }
 
     /// Any member can store anything for any other, so a recall or an answer has its own type only if its sender
@@ -194,25 +192,26 @@ impl Gateway {
         key: String,
         bytes: &[u8],
     ) -> Result<Item, Failure> {
-        let claim = match Message::read(bytes) {
-            Ok(Message { kind, content: Content::Recall(it) }) => {
-                Some((kind, it.name.id(sender), [sender, self.member]))
+        if let Ok(Message { kind, content }) = Message::read(bytes)
+            && let Some((original, purpose, parties)) = match content {
+                Content::Recall(it) => Some((it, Purpose::Recall, [sender, self.member])),
+                Content::RecallAnswer(it) => {
+                    Some((it, Purpose::RecallAnswer, [self.member, sender]))
+                }
+                _ => None,
             }
-            Ok(Message { kind, content: Content::RecallAnswer(it) }) => {
-                Some((kind, it.name.id(self.member), [self.member, sender]))
-            }
-            _ => None,
-        };
-        if let Some((kind, id, parties)) = claim {
-            let payment = self.look_up(id).await?.map(|history| history.terms.payment.first_leg());
-            let owners = payment
-                .map(|it| [it.debit, it.credit].map(|account| self.directory.owner(account)));
-            if owners == Some(parties.map(Some)) {
-                return Ok(Item::relayed(key, id, kind, bytes));
-            }
+            && let Ok(payment) = final_refusal(self.resolve(&original, purpose, sender).await)?
+            && payment.parties == parties.map(Some)
+        {
+            return Ok(Item::relayed(Names::of_recall(key), payment.hold.id, kind, bytes));
         }
         tracing::warn!(event = "false_recall", "{key} matches no payment with member {sender}");
-        Ok(Item::relayed(format!("{UNMATCHED}/{key}"), TransferId(0), UNMATCHED.into(), bytes))
+        Ok(Item::relayed(
+            Names::of_recall(format!("{UNMATCHED}/{key}")),
+            TransferId(0),
+            UNMATCHED.into(),
+            bytes,
+        ))
     }
 
     /// Adds their labels to a statement's postings, a few at a time and behind any payments.
@@ -221,19 +220,16 @@ impl Gateway {
         entries.buffered(LABELLED_AT_ONCE).try_collect().await
     }
 
-    /// Adds the labels of the payment's message to a posting.
     async fn entry(&self, posting: Line, lane: Lane) -> Result<Entry, Problem> {
+        Ok(Entry { labels: self.summary_of(&posting, lane).await?.labels, posting })
+    }
+
+    async fn summary_of(&self, posting: &Line, lane: Lane) -> Result<Summary, Problem> {
         let (Some(detail), Some(counterparty)) = (&posting.detail, posting.counterparty) else {
-            return Ok(Entry { posting, labels: Default::default() });
+            return Ok(Summary::default());
         };
         let is_payer = (posting.change < 0) != matches!(detail.cause, PostingCause::Return(_));
         let debit = if is_payer { posting.account } else { counterparty };
-        let labels = self.labels(posting.transfer, debit, detail.reference, lane).await?;
-        Ok(Entry { labels, posting })
+        self.any_summary(posting.transfer, debit, detail.reference, lane).await
     }
-}
-
-/// It has the form of a posting's key. A hold ends with a notice or with a posting, so none is used twice.
-fn key_of_notice(id: TransferId, step: u8, account: AccountId) -> String {
-    format!("{}/{step}/0/{account}", text::of_id(id))
 }

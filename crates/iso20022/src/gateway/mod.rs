@@ -10,6 +10,7 @@ mod items;
 mod pay;
 mod recalls;
 mod relays;
+mod resolver;
 mod routes;
 mod statements;
 
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use client::{BalanceAnswer, Client, ReadError};
 use config::{Cluster, Predecessor, Site};
-use model::{AccountId, Amount, HoldSeconds, MemberId, TransferId};
+use model::{AccountId, HoldSeconds, MemberId, TransferId};
 use quick_cache::sync::Cache;
 use service::{Caller, PaymentHistory};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -35,7 +36,6 @@ use self::relays::Relays;
 use crate::Currency;
 use crate::directory::Directory;
 use crate::http::{self, Failure, retry};
-use crate::read::Money;
 use crate::relay::Link;
 use crate::write::Report;
 
@@ -134,17 +134,6 @@ impl Gateway {
         let message =
             "this gateway has too many requests in progress; send the same bytes again shortly";
         self.places.try_acquire().map_err(|_| retry("overloaded", message))
-    }
-
-    fn amount(&self, money: &Money, total: Option<&Money>) -> Result<Amount, Problem> {
-        let amount = self.currency.amount(money)?;
-        if total.map_or(Ok(amount), |total| self.currency.amount(total))? != amount {
-            return Err(Problem::invalid(
-                "invalid_amount",
-                "the group header's total is not the transaction's amount",
-            ));
-        }
-        Ok(amount)
     }
 
     /// A payment between other members counts as unknown.

@@ -3,6 +3,8 @@
 //! Invariant: the message is at a relay before its hold is asked for, and `RJCT` reports only a decline that
 //! the ledger has stored. Any other refusal is an HTTP error, because another attempt may still settle.
 
+use std::time::UNIX_EPOCH;
+
 use bytes::Bytes;
 use client::{PaymentAnswer, Terms};
 use model::{
@@ -11,11 +13,13 @@ use model::{
 use wire::{Class, Problem};
 
 use super::Gateway;
-use super::delivery::Recent;
 use crate::http::Failure;
 use crate::ids;
-use crate::read::Payment;
+use crate::read::{self, Payment};
 use crate::write::{Report, Status};
+
+const ONWARD: &str = "a payment to you has this UETR, so this one can never settle; send it with \
+    another UETR, or with only a TxId";
 
 impl Gateway {
     pub(super) async fn pay(&self, payment: &Payment, bytes: &Bytes) -> Result<Report, Failure> {
@@ -29,15 +33,19 @@ impl Gateway {
             Err(refusal) => refusal,
         };
         // The same bytes may have been paid with another directory or time-out, or while a relay served.
-        match self.look_up(id).await? {
-            Some(history)
-                if history.terms.payment.reference == reference
-                    && self.owns(history.terms.payment.debit).await? =>
-            {
-                Ok(self.present_state(&history))
+        let Some(history) = self.look_up(id).await? else { return Err(refusal.into()) };
+        if !self.owns(history.terms.payment.debit).await? {
+            // The ID belongs to a payment to this bank. Its questions about that are ambiguous from now on,
+            // and all its gateways must know so before it hears of the refusal.
+            match self.relays.store(&ids::key_of_onward(id), self.member, bytes).await {
+                Err(problem) if problem.class != Class::Conflict => return Err(problem.into()),
+                _ if refusal.class != Class::Conflict => {}
+                _ => return Err(Problem { message: ONWARD.into(), ..refusal }.into()),
             }
-            _ => Err(refusal.into()),
+        } else if history.terms.payment.reference == reference {
+            return Ok(self.present_state(&history));
         }
+        Err(refusal.into())
     }
 
     /// Returns the outcome, unless the ID was decided before.
@@ -48,9 +56,13 @@ impl Gateway {
         reference: Reference,
         bytes: &Bytes,
     ) -> Result<Result<Option<Report>, Problem>, Failure> {
-        let amount = self.amount(&payment.money, payment.total.as_ref())?;
+        let amount = self.currency.sum(&payment.sums)?;
+        let asked = match self.terms_now(&payment.terms) {
+            Ok(terms) => terms,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
         let Some(payer) =
-            self.directory.party(&payment.payer).filter(|it| it.member == self.member)
+            self.directory.party(&payment.payer)?.filter(|it| it.member == self.member)
         else {
             let message = format!(
                 "by the directory, InstgAgt or else DbtrAgt must give an account of member {}",
@@ -58,11 +70,16 @@ impl Gateway {
             );
             return Ok(Err(Problem::new(Class::Forbidden, "forbidden", message)));
         };
-        let payee = self.directory.party(&payment.payee);
+        let payee = self.directory.party(&payment.payee)?;
         let credit = payee.map_or(self.reject_account, |payee| payee.account);
+        let timed_out =
+            payment.accepted_at.map(|it| Timestamp(it.0 + 1_000 * u64::from(self.timeout.get())));
+        let deadline = timed_out.into_iter().chain(asked.deadline).min();
         let terms = Terms {
             reference,
-            deadline: payment.accepted_at.map(|it| self.deadline_after(it)).unwrap_or_default(),
+            deadline: deadline
+                .map(|it| Deadline::at(it).unwrap_or(Deadline::LATEST))
+                .unwrap_or_default(),
             hold: Some(self.timeout),
             linked: Vec::new(),
         };
@@ -87,7 +104,12 @@ impl Gateway {
             }
             PaymentAnswer::Decided { result, .. } => {
                 if result.outcome == StepOutcome::Held {
-                    self.remember(id, payment, credit);
+                    self.remember(step.payment.first_leg(), reference, payment);
+                    if credit == self.reject_account {
+                        tracing::error!(
+                            "the reject account {credit} took a hold; the operator must close it"
+                        );
+                    }
                 }
                 Ok(Some(
                     self.with_payee(Report::of_step(id, result, ReasonCode::default()), credit),
@@ -97,16 +119,14 @@ impl Gateway {
         })
     }
 
-    fn deadline_after(&self, accepted_at: Timestamp) -> Deadline {
-        let time = Timestamp(accepted_at.0 + 1_000 * u64::from(self.timeout.get()));
-        Deadline::at(time).unwrap_or(Deadline::LATEST)
-    }
-
-    fn remember(&self, id: TransferId, payment: &Payment, credit: AccountId) {
-        if credit == self.reject_account {
-            tracing::error!("the reject account {credit} took a hold; the operator must close it");
-        }
-        self.recent.insert(id, Recent { labels: payment.labels.clone(), is_checked: false });
+    /// Refuses terms by which the money must not move now.
+    pub(super) fn terms_now<'a>(
+        &self,
+        terms: &'a Result<read::Terms, Problem>,
+    ) -> Result<&'a read::Terms, Problem> {
+        let terms = terms.as_ref().map_err(Problem::clone)?;
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        terms.require_begun(Timestamp(now)).map(|()| terms)
     }
 
     pub(super) fn with_payee(&self, report: Report, credit: AccountId) -> Report {

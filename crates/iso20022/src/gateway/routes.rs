@@ -99,17 +99,16 @@ async fn message(
 ) -> Result<Response, Failure> {
     let bytes = message_in(request.into_body()).await?;
     let passed_on = |key| Ok((StatusCode::ACCEPTED, Json(json!({ "key": key }))).into_response());
-    let content = Message::read(&bytes)?.content;
-    let (report, labels) = match &content {
-        Content::Payment(it) => (gateway.pay(it, &bytes).await?, &it.labels),
-        Content::Accept(it) => (gateway.accept(it).await?, &it.labels),
-        Content::Reject(it, code) => (gateway.reject(it, *code).await?, &it.labels),
-        Content::StatusRequest(it) => (gateway.status(it).await?, &it.labels),
-        Content::Return(it) => (gateway.give_back(it, &bytes).await?, &it.labels),
+    let report = match &Message::read(&bytes)?.content {
+        Content::Payment(it) => gateway.pay(it, &bytes).await?.write(&it.labels, &gateway.currency),
+        Content::Accept(it) => gateway.accept(it).await?,
+        Content::Reject(it, code) => gateway.reject(it, *code).await?,
+        Content::StatusRequest(it) => gateway.status(it).await?,
+        Content::Return(it) => gateway.give_back(it, &bytes).await?,
         Content::Recall(it) => return passed_on(gateway.recall(it, &bytes).await?),
         Content::RecallAnswer(it) => return passed_on(gateway.answer_recall(it, &bytes).await?),
     };
-    Ok(report.write(labels, &gateway.currency).into_response())
+    Ok(report.into_response())
 }
 
 #[derive(Default, Deserialize)]

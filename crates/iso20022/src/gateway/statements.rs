@@ -44,9 +44,14 @@ impl Gateway {
                 (Rest::From(rest), _) => cursor = rest,
             }
         };
+        let previous = match period.after {
+            CutoffNumber(0) => None,
+            number => self.client.cutoff(Some(number)).await?,
+        };
         let statement = Statement {
             account,
             cutoff: cutoff.number,
+            opened_at: previous.map(|it| Timestamp(it.asked_at_unix_ms)),
             taken_at: Timestamp(cutoff.asked_at_unix_ms),
             page,
             is_last: next.is_none(),

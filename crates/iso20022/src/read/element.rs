@@ -1,7 +1,7 @@
-//! Finds elements and their text by paths of local names.
+//! Finds elements and their text by paths of names, in the message's own namespace.
 //!
-//! Invariant: a path that matches twice is an error. Otherwise a gateway could act on one value, while
-//! the hub that gets the same bytes reads the other.
+//! Invariant: a path that matches twice is an error, and so is a namesake from another namespace. Otherwise
+//! a gateway could act on one value, while the hub that gets the same bytes reads the other.
 
 use roxmltree::Node;
 use wire::Problem;
@@ -16,18 +16,30 @@ const IDENTIFIER_CHARS_MAX: usize = 35;
 pub struct Element<'a>(pub Node<'a, 'a>);
 
 impl<'a> Element<'a> {
-    pub fn all(self, path: &str) -> Vec<Self> {
-        path.split('/').fold(vec![self], |parents, name| {
-            let children = parents.iter().flat_map(|parent| parent.0.children());
-            children
-                .filter(|it| it.is_element() && it.tag_name().name() == name)
-                .map(Self)
-                .collect()
-        })
+    pub fn all(self, path: &str) -> Result<Vec<Self>, Problem> {
+        let mut found = vec![self];
+        for name in path.split('/') {
+            let children = found.iter().flat_map(|parent| parent.0.children());
+            found =
+                children.map(Self).filter(|it| it.0.is_element() && it.name() == name).collect();
+            if found.iter().any(|it| it.0.tag_name().namespace() != self.0.tag_name().namespace()) {
+                return Err(malformed(format!("{name} is not in the message's namespace")));
+            }
+        }
+        Ok(found)
+    }
+
+    /// The schemas' attributes have no prefix.
+    pub fn attribute(self, name: &str) -> Result<Option<&'a str>, Problem> {
+        let namesakes = || self.0.attributes().filter(|it| it.name() == name);
+        if namesakes().any(|it| it.namespace().is_some()) {
+            return Err(malformed(format!("{} has a {name} with a prefix", self.name())));
+        }
+        Ok(namesakes().next().map(|it| it.value()))
     }
 
     pub fn one(self, path: &str) -> Result<Option<Self>, Problem> {
-        match self.all(path)[..] {
+        match self.all(path)?[..] {
             [] => Ok(None),
             [one] => Ok(Some(one)),
             _ => Err(malformed(format!("{}/{path} occurs more than once", self.name()))),

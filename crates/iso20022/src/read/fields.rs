@@ -1,13 +1,11 @@
 //! Where each kind of message has the fields that the ledger needs.
 
-use model::{ReasonCode, Timestamp};
-use time::OffsetDateTime;
-use time::format_description::well_known::Rfc3339;
+use model::ReasonCode;
 use wire::{Problem, text};
 
 use super::{
-    Agent, Content, Element, Labels, Money, Name, Original, Payment, Return, Side, malformed,
-    one_transaction_only, quote,
+    Account, Agent, Content, Element, Kind, Labels, Money, Name, Original, Payment, Return, Side,
+    Sums, Terms, malformed, one_transaction_only, quote, terms,
 };
 
 pub fn payment(message: Element, kind: &str) -> Result<Content, Problem> {
@@ -18,21 +16,21 @@ pub fn payment(message: Element, kind: &str) -> Result<Content, Problem> {
         end_to_end: transaction.identifier("PmtId/EndToEndId")?,
         transaction: transaction.identifier("PmtId/TxId")?,
     };
-    let side = |direct, customers, account: &str| {
-        let iban = transaction.text(&format!("{account}/Id/IBAN"))?;
+    let side = |direct, customers, customers_account| {
         Ok::<_, Problem>(Side {
-            agents: vec![hop(message, transaction, direct)?, agent(transaction, customers)?],
-            account: iban.or(transaction.text(&format!("{account}/Id/Othr/Id"))?),
+            hop: hop(message, transaction, direct)?,
+            end: agent(transaction, customers)?,
+            account: account(transaction, customers_account)?,
         })
     };
     Ok(Content::Payment(Payment {
         name: name(transaction, "PmtId/UETR", "PmtId/TxId")?,
         labels,
-        money: required_money(transaction, "IntrBkSttlmAmt")?,
-        total: money(message, "GrpHdr/TtlIntrBkSttlmAmt")?,
+        sums: sums(message, transaction, "IntrBkSttlmAmt")?,
         payer: side("InstgAgt", "DbtrAgt", "DbtrAcct")?,
         payee: side("InstdAgt", "CdtrAgt", "CdtrAcct")?,
-        accepted_at: time(transaction, "AccptncDtTm")?,
+        accepted_at: terms::time(transaction, "AccptncDtTm")?,
+        terms: Terms::read(message, transaction),
     }))
 }
 
@@ -45,8 +43,8 @@ pub fn verdict(message: Element, _: &str) -> Result<Content, Problem> {
     let unsupported = |why| Err(Problem::invalid("unsupported_status", why));
     match status.as_str() {
         "RJCT" => {
-            let of_group = || code(message, "OrgnlGrpInfAndSts/StsRsnInf");
-            let code = code(transaction, "StsRsnInf").or_else(of_group);
+            let of_group = code(message, "OrgnlGrpInfAndSts/StsRsnInf")?;
+            let code = code(transaction, "StsRsnInf")?.or(of_group);
             Ok(Content::Reject(original, code.unwrap_or_default()))
         }
         _ if of_group.as_deref() == Some("RJCT") => {
@@ -68,9 +66,11 @@ pub fn status_request(message: Element, _: &str) -> Result<Content, Problem> {
 pub fn payment_return(message: Element, kind: &str) -> Result<Content, Problem> {
     let transaction = only_transaction(message, "TxInf")?;
     let mut original = original(message, transaction, "OrgnlGrpInf")?;
-    if original.debtor_agent.names.is_empty() {
-        // A return's chain runs the other way.
-        original.debtor_agent = agent(transaction, "RtrChain/CdtrAgt")?;
+    // A return's chain runs the other way.
+    for (end, path) in original.ends.iter_mut().zip(["RtrChain/CdtrAgt", "RtrChain/DbtrAgt"]) {
+        if end.names.is_empty() {
+            *end = agent(transaction, path)?;
+        }
     }
     let (message_id, return_id) =
         (message.identifier("GrpHdr/MsgId")?, transaction.identifier("RtrId")?);
@@ -80,30 +80,32 @@ pub fn payment_return(message: Element, kind: &str) -> Result<Content, Problem> 
         labels: Labels {
             message: message_id.map(|id| (id, kind.to_owned())),
             instruction: return_id,
-            ..original.labels.clone()
+            ..Labels::default()
         },
         original,
-        money: required_money(transaction, "RtrdIntrBkSttlmAmt")?,
-        total: money(message, "GrpHdr/TtlRtrdIntrBkSttlmAmt")?,
-        code: code(transaction, "RtrRsnInf").unwrap_or_default(),
+        sums: sums(message, transaction, "RtrdIntrBkSttlmAmt")?,
+        code: code(transaction, "RtrRsnInf")?.unwrap_or_default(),
+        terms: Terms::read(message, transaction),
     }))
 }
 
 pub fn recall(message: Element, _: &str) -> Result<Content, Problem> {
-    let transaction = only_transaction(message, "Undrlyg/TxInf")?;
-    original(message, transaction, "Undrlyg/OrgnlGrpInfAndCxl").map(Content::Recall)
+    assigned(message, "Undrlyg/TxInf", "Undrlyg/OrgnlGrpInfAndCxl").map(Content::Recall)
 }
 
 pub fn recall_answer(message: Element, _: &str) -> Result<Content, Problem> {
-    let transaction = only_transaction(message, "CxlDtls/TxInfAndSts")?;
-    let original = original(message, transaction, "CxlDtls/OrgnlGrpInfAndSts")?;
-    let agents = [agent(message, "Assgnmt/Assgnr/Agt")?, agent(message, "Assgnmt/Assgne/Agt")?];
-    Ok(Content::RecallAnswer(Original { agents, ..original }))
+    assigned(message, "CxlDtls/TxInfAndSts", "CxlDtls/OrgnlGrpInfAndSts").map(Content::RecallAnswer)
+}
+
+/// The messages of an investigation name their sender and receiver in an assignment.
+fn assigned(message: Element, transaction: &str, group: &str) -> Result<Original, Problem> {
+    let hop = [agent(message, "Assgnmt/Assgnr/Agt")?, agent(message, "Assgnmt/Assgne/Agt")?];
+    Ok(Original { hop, ..original(message, only_transaction(message, transaction)?, group)? })
 }
 
 fn only_transaction<'a>(message: Element<'a>, path: &str) -> Result<Element<'a>, Problem> {
     let count = message.text("GrpHdr/NbOfTxs")?.filter(|it| it.trim_start_matches('0') != "1");
-    match (&message.all(path)[..], count) {
+    match (&message.all(path)?[..], count) {
         (&[one], None) => Ok(one),
         ([_], Some(count)) => Err(one_transaction_only(&format!("NbOfTxs is {}", quote(&count)))),
         (all, _) => Err(one_transaction_only(&format!("the message has {} {path}", all.len()))),
@@ -111,18 +113,26 @@ fn only_transaction<'a>(message: Element<'a>, path: &str) -> Result<Element<'a>,
 }
 
 fn original(message: Element, transaction: Element, group: &str) -> Result<Original, Problem> {
-    let group = transaction.one("OrgnlGrpInf")?.or(message.one(group)?);
-    let of_group = |path| group.map_or(Ok(None), |group| group.identifier(path));
+    let (mut kinds, mut message_id) = (Vec::new(), None);
+    for group in [transaction.one("OrgnlGrpInf")?, message.one(group)?].into_iter().flatten() {
+        let named = group.identifier("OrgnlMsgNmId")?;
+        kinds.extend(named.and_then(|text| Some((Kind::named(&text)?, text))));
+        message_id = message_id.or(group.identifier("OrgnlMsgId")?);
+    }
+    let of_reference = money(transaction, "OrgnlTxRef/IntrBkSttlmAmt")?;
     Ok(Original {
         name: name(transaction, "OrgnlUETR", "OrgnlTxId")?,
-        labels: Labels {
-            message: of_group("OrgnlMsgId")?.zip(of_group("OrgnlMsgNmId")?),
-            instruction: transaction.identifier("OrgnlInstrId")?,
-            end_to_end: transaction.identifier("OrgnlEndToEndId")?,
-            transaction: transaction.identifier("OrgnlTxId")?,
-        },
-        agents: [hop(message, transaction, "InstgAgt")?, hop(message, transaction, "InstdAgt")?],
-        debtor_agent: agent(transaction, "OrgnlTxRef/DbtrAgt")?,
+        kinds,
+        message_id,
+        instruction: transaction.identifier("OrgnlInstrId")?,
+        end_to_end: transaction.identifier("OrgnlEndToEndId")?,
+        transaction: transaction.identifier("OrgnlTxId")?,
+        money: money(transaction, "OrgnlIntrBkSttlmAmt")?.or(of_reference),
+        hop: [hop(message, transaction, "InstgAgt")?, hop(message, transaction, "InstdAgt")?],
+        ends: [
+            agent(transaction, "OrgnlTxRef/DbtrAgt")?,
+            agent(transaction, "OrgnlTxRef/CdtrAgt")?,
+        ],
     })
 }
 
@@ -138,10 +148,8 @@ fn name(transaction: Element, uetr: &str, tx_id: &str) -> Result<Name, Problem> 
 
 /// The instructing or the instructed agent, which may be in the transaction or in the group header.
 fn hop(message: Element, transaction: Element, role: &str) -> Result<Agent, Problem> {
-    match agent(transaction, role)? {
-        own if own.names.is_empty() => agent(message, &format!("GrpHdr/{role}")),
-        own => Ok(own),
-    }
+    let (own, of_group) = (agent(transaction, role)?, agent(message, &format!("GrpHdr/{role}"))?);
+    Ok(Agent { names: [own.names, of_group.names].concat() })
 }
 
 fn agent(parent: Element, path: &str) -> Result<Agent, Problem> {
@@ -153,32 +161,32 @@ fn agent(parent: Element, path: &str) -> Result<Agent, Problem> {
     Ok(Agent { names: names.into_iter().filter_map(Result::transpose).collect::<Result<_, _>>()? })
 }
 
+fn account(transaction: Element, role: &str) -> Result<Option<Account>, Problem> {
+    let number = |path| transaction.text(&format!("{role}/Id/{path}"));
+    match (number("IBAN")?, number("Othr/Id")?) {
+        (Some(_), Some(_)) => Err(malformed(format!("{role} has both an IBAN and another number"))),
+        (iban, other) => Ok(iban.map(Account::Iban).or(other.map(Account::Other))),
+    }
+}
+
 fn money(parent: Element, path: &str) -> Result<Option<Money>, Problem> {
     let Some(amount) = parent.one(path)? else { return Ok(None) };
-    let currency = amount.0.attribute("Ccy").unwrap_or_default().to_owned();
+    let currency = amount.attribute("Ccy")?.unwrap_or_default().to_owned();
     Ok(Some(Money { currency, text: amount.value()? }))
 }
 
-fn required_money(parent: Element, path: &str) -> Result<Money, Problem> {
-    let missing = || Problem::invalid("invalid_amount", format!("the message has no {path}"));
-    money(parent, path)?.ok_or_else(missing)
+fn sums(message: Element, transaction: Element, name: &str) -> Result<Sums, Problem> {
+    let missing = || Problem::invalid("invalid_amount", format!("the message has no {name}"));
+    let total = money(message, &format!("GrpHdr/Ttl{name}"))?;
+    let money = money(transaction, name)?.ok_or_else(missing)?;
+    let in_its_currency = |text| Money { currency: money.currency.clone(), text };
+    let control = message.text("GrpHdr/CtrlSum")?.map(in_its_currency);
+    Ok(Sums { money, totals: total.into_iter().chain(control).collect() })
 }
 
 /// The first reason that the ledger can store, which takes four letters or digits.
-fn code(parent: Element, reasons: &str) -> Option<ReasonCode> {
-    let codes =
-        ["Cd", "Prtry"].into_iter().flat_map(|it| parent.all(&format!("{reasons}/Rsn/{it}")));
-    codes.filter_map(|it| it.value().ok()).find_map(|text| text.parse().ok())
-}
-
-fn time(parent: Element, path: &str) -> Result<Option<Timestamp>, Problem> {
-    let Some(text) = parent.text(path)? else { return Ok(None) };
-    match OffsetDateTime::parse(&text, &Rfc3339) {
-        Ok(time) => Ok(Some(Timestamp((time.unix_timestamp_nanos().max(0) / 1_000_000) as u64))),
-        Err(_) if OffsetDateTime::parse(&format!("{text}Z"), &Rfc3339).is_ok() => Ok(None),
-        Err(_) => Err(malformed(format!(
-            "{path} {} is not a time such as 2026-01-01T09:30:00+01:00",
-            quote(&text)
-        ))),
-    }
+fn code(parent: Element, reasons: &str) -> Result<Option<ReasonCode>, Problem> {
+    let all = |form| parent.all(&format!("{reasons}/Rsn/{form}"));
+    let codes = [all("Cd")?, all("Prtry")?].concat();
+    Ok(codes.into_iter().filter_map(|it| it.value().ok()).find_map(|text| text.parse().ok()))
 }

@@ -6,24 +6,24 @@
 //! Invariant: no entity is resolved and nothing is fetched, because a message with a DTD is refused.
 
 mod element;
+mod envelope;
 mod fields;
+mod kind;
+mod syntax;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod text;
 
 use model::{ReasonCode, Timestamp, TransferId};
-use roxmltree::{Document, Node, ParsingOptions};
 use wire::Problem;
 
 use self::element::Element;
+pub use self::kind::Kind;
+pub use self::terms::{Terms, unsupported_term};
 pub use self::text::decode;
 
-/// The parser compares an element's attributes in pairs, and copies the namespaces that are in scope.
-const ATTRIBUTES_MAX: u32 = 64;
-const NAMESPACES_MAX: u32 = 4_096;
 const QUOTED_CHARS_MAX: usize = 80;
-/// What comes before a message's type in its namespace.
-const NAMESPACES: [&str; 2] = ["urn:iso:std:iso:20022:tech:xsd:", "urn:swift:xsd:"];
 
 type Reader = fn(Element, &str) -> Result<Content, Problem>;
 
@@ -59,13 +59,12 @@ pub enum Content {
 pub struct Payment {
     pub name: Name,
     pub labels: Labels,
-    pub money: Money,
-    /// The group header's, which must be the same.
-    pub total: Option<Money>,
+    pub sums: Sums,
     pub payer: Side,
     pub payee: Side,
-    /// `None` too if it has no offset from UTC, because its time zone is then unknown.
     pub accepted_at: Option<Timestamp>,
+    /// An error refuses only a new payment. One that an earlier release has paid must stay readable.
+    pub terms: Result<Terms, Problem>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -73,21 +72,29 @@ pub struct Return {
     pub original: Original,
     /// The `RtrId`, or else the `MsgId`.
     pub name: String,
-    /// Those of the return's own message, for the status report about it.
+    /// The return's own `MsgId` and type, and its `RtrId` as the instruction.
     pub labels: Labels,
-    pub money: Money,
-    pub total: Option<Money>,
+    pub sums: Sums,
     pub code: ReasonCode,
+    /// As a payment's.
+    pub terms: Result<Terms, Problem>,
 }
 
-/// How a later message names its payment.
+/// All that a later message says about its payment. None of it has been checked.
 #[derive(Debug, PartialEq)]
 pub struct Original {
     pub name: Name,
-    pub labels: Labels,
+    /// Each `OrgnlMsgNmId` that names a type, and the kind of that type.
+    pub kinds: Vec<(Kind, String)>,
+    pub message_id: Option<String>,
+    pub instruction: Option<String>,
+    pub end_to_end: Option<String>,
+    pub transaction: Option<String>,
+    pub money: Option<Money>,
     /// The later message's own sender and receiver.
-    pub agents: [Agent; 2],
-    pub debtor_agent: Agent,
+    pub hop: [Agent; 2],
+    /// The payment's `DbtrAgt` and `CdtrAgt`, which may be other banks than its payer and its payee.
+    pub ends: [Agent; 2],
 }
 
 #[derive(Debug, PartialEq)]
@@ -107,6 +114,19 @@ pub struct Labels {
     pub transaction: Option<String>,
 }
 
+impl Labels {
+    pub fn message_id(&self) -> Option<&str> {
+        self.message.as_ref().map(|(id, _)| id.as_str())
+    }
+}
+
+/// A transaction's amount, and the totals in its group header, which must be the same.
+#[derive(Debug, PartialEq)]
+pub struct Sums {
+    pub money: Money,
+    pub totals: Vec<Money>,
+}
+
 #[derive(Debug, PartialEq)]
 pub struct Money {
     pub currency: String,
@@ -115,10 +135,19 @@ pub struct Money {
 
 #[derive(Debug, PartialEq)]
 pub struct Side {
-    /// The instructing or instructed agent, and then the debtor's or creditor's.
-    pub agents: Vec<Agent>,
-    /// The customer's IBAN, or other account number.
-    pub account: Option<String>,
+    /// The instructing or the instructed agent.
+    pub hop: Agent,
+    /// The debtor's or the creditor's agent.
+    pub end: Agent,
+    pub account: Option<Account>,
+}
+
+/// A customer's account.
+#[derive(Debug, PartialEq)]
+pub enum Account {
+    Iban(String),
+    /// Such a number is unique only among one agent's.
+    Other(String),
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -129,49 +158,11 @@ pub struct Agent {
 
 impl Message {
     pub fn read(bytes: &[u8]) -> Result<Self, Problem> {
-        let text = decode(bytes)?;
-        let options = ParsingOptions {
-            allow_dtd: false,
-            attributes_limit: ATTRIBUTES_MAX,
-            namespaces_limit: NAMESPACES_MAX,
-            ..ParsingOptions::default()
-        };
-        let document =
-            Document::parse_with_options(&text, options).map_err(|error| match error {
-                roxmltree::Error::DtdDetected => malformed("a message must not have a DTD"),
-                error => malformed(format!("the XML is not accepted: {:.200}", error.to_string())),
-            })?;
-        let mut messages = document.descendants().filter_map(recognise);
-        let (element, kind, reader) = messages.next().ok_or_else(|| unsupported(&document))?;
-        if messages.next().is_some() {
-            return Err(one_transaction_only("the envelope has several messages"));
-        }
+        let text = text::decode_whole(bytes)?;
+        let document = syntax::parse(&text)?;
+        let (element, kind, reader) = envelope::open(&document)?;
         Ok(Self { kind: kind.to_owned(), content: reader(element, kind)? })
     }
-}
-
-fn recognise<'a>(node: Node<'a, 'a>) -> Option<(Element<'a>, &'a str, Reader)> {
-    let name = node.tag_name();
-    let &(family, _, reader) = FAMILIES.iter().find(|(_, element, _)| *element == name.name())?;
-    let kind = kind_in(name.namespace()?).filter(|kind| kind.starts_with(family))?;
-    Some((Element(node), kind, reader))
-}
-
-/// A scheme may put its own name before the type, or a suffix after it.
-fn kind_in(namespace: &str) -> Option<&str> {
-    let rest = NAMESPACES.iter().find_map(|start| namespace.strip_prefix(start))?;
-    let kind = rest.rsplit(':').next()?.get(.."pacs.008.001.08".len())?;
-    kind.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'.').then_some(kind)
-}
-
-fn unsupported(document: &Document) -> Problem {
-    let mut kinds = document.descendants().filter_map(|it| kind_in(it.tag_name().namespace()?));
-    let found = match kinds.find(|kind| !kind.starts_with("head.")) {
-        Some(kind) => format!("this {kind} has no message that the gateway takes"),
-        None => format!("no element is in a namespace such as {}pacs.008.001.08", NAMESPACES[0]),
-    };
-    let taken = FAMILIES.map(|(family, element, _)| format!("{element} in {family}")).join(", ");
-    Problem::invalid("unsupported_message", format!("{found}; it takes {taken}"))
 }
 
 fn malformed(message: impl Into<String>) -> Problem {

@@ -34,6 +34,10 @@ fn payment(old: &str, new: &str) -> Payment {
     payment
 }
 
+fn quoted() -> String {
+    format!("<SplmtryData><Envlp>{}</Envlp></SplmtryData>", PAYMENT.split_once('\n').unwrap().1)
+}
+
 fn other_forms(sample: &str) -> Vec<Vec<u8>> {
     let document = sample.split_once('\n').unwrap().1;
     let namespace = document.split('"').nth(1).unwrap();
@@ -50,6 +54,10 @@ fn other_forms(sample: &str) -> Vec<Vec<u8>> {
         sample.replace(UETR, &format!("\n\t{}\n", UETR.to_uppercase())),
         sample.replace("TX-1", "T<!-- -->X<![CDATA[-]]>&#49;").replace("2.50", "2<!--0-->.50"),
         sample.replace("urn:iso:std:iso:20022:tech:xsd:", "urn:swift:xsd:"),
+        sample.replace("</TxInf>", &format!("{}</TxInf>", quoted())),
+        format!(
+            r#"<Env xmlns="urn:iso:std:iso:20022:tech:xsd:nvlp.001.001.01"><Doc>{document}</Doc></Env>"#
+        ),
         format!(
             r#"<s:Envelope xmlns:s="urn:soap"><s:Body>{header}{document}</s:Body></s:Envelope>"#
         ),
@@ -76,8 +84,9 @@ fn other_forms(sample: &str) -> Vec<Vec<u8>> {
 #[test]
 fn a_payment_gives_what_the_ledger_needs() {
     let side = |member: &str, iban: &str| Side {
-        agents: vec![Agent::default(), Agent { names: vec![member.into()] }],
-        account: Some(iban.into()),
+        hop: Agent::default(),
+        end: Agent { names: vec![member.into()] },
+        account: Some(Account::Iban(iban.into())),
     };
     let expected = Payment {
         name: Name::Uetr(wire::text::id(UETR).unwrap()),
@@ -87,11 +96,14 @@ fn a_payment_gives_what_the_ledger_needs() {
             end_to_end: Some("Miete <März> & Gas".into()),
             transaction: Some("TX-1".into()),
         },
-        money: Money { currency: "EUR".into(), text: "12.50".into() },
-        total: None,
+        sums: Sums {
+            money: Money { currency: "EUR".into(), text: "12.50".into() },
+            totals: vec![],
+        },
         payer: side("7", "DE02120300000000202051"),
         payee: side("8", "FR1420041010050500013M02606"),
         accepted_at: None,
+        terms: Ok(Terms::default()),
     };
     assert_eq!(content(PAYMENT), Content::Payment(expected));
 }
@@ -108,7 +120,9 @@ fn envelopes_prefixes_encodings_and_line_ends_change_nothing() {
                 String::from_utf8_lossy(&form)
             );
             // This is what a hub gets in its inbox.
-            assert_eq!(Message::read(decode(&form).unwrap().as_bytes()).as_ref(), Ok(&expected));
+            let text = decode(&form).unwrap();
+            assert_eq!(Message::read(text.as_bytes()).as_ref(), Ok(&expected));
+            assert!(!text.starts_with('\u{feff}'));
         }
     }
 }
@@ -123,7 +137,7 @@ fn other_versions_and_schemes_are_read_by_the_same_paths() {
     assert_eq!(payment(UETR, "").name, Name::TxId("TX-1".into()));
     let direct = "<InstdAgt><FinInstnId><BIC>BETAFRPP</BIC></FinInstnId></InstdAgt>";
     for place in ["</GrpHdr>", "<Dbtr>"] {
-        assert_eq!(payment(place, &format!("{direct}{place}")).payee.agents[0].names, ["BETAFRPP"]);
+        assert_eq!(payment(place, &format!("{direct}{place}")).payee.hop.names, ["BETAFRPP"]);
     }
     let accepted_at = |time| {
         payment("<ChrgBr>", &format!("<AccptncDtTm>{time}</AccptncDtTm><ChrgBr>")).accepted_at
@@ -173,7 +187,34 @@ fn bad_input_gets_its_reason_and_a_short_message() {
     let attributes: String = (0..6_000).map(|number| format!(" a{number}=''")).collect();
     let namespaces: String = (0..3_000).map(|number| format!("<a xmlns:n{number}='u'>")).collect();
     let group_rejects = "<OrgnlGrpInfAndSts><GrpSts>RJCT</GrpSts></OrgnlGrpInfAndSts><TxInfAndSts>";
+    let outer =
+        |namespace| format!("<Document xmlns='{namespace}'><Claim>{}</Claim></Document>", quoted());
+    let with_header = |field| format!("<Env><AppHdr>{field}</AppHdr>{document}</Env>");
     let cases = [
+        (
+            outer("urn:iso:std:iso:20022:tech:xsd:camt.027.001.07"),
+            "unsupported_message",
+            "camt.027",
+        ),
+        (
+            outer("urn:iso:std:iso:20022:tech:xsd:pacs.004.001.10"),
+            "unsupported_message",
+            "pacs.004",
+        ),
+        (outer("urn:a-scheme"), "unsupported_message", "namespace"),
+        (with_header("<MsgDefIdr>pacs.009.001.08</MsgDefIdr>"), "unsupported_message", "MsgDefIdr"),
+        (with_header("<CpyDplct>COPY</CpyDplct>"), "unsupported_term", "copy"),
+        (edit(PAYMENT, "Ccy=", "xmlns:x='urn:x' x:Ccy='USD' Ccy="), "malformed_xml", "prefix"),
+        (edit(PAYMENT, "<IBAN>", "<IBAN xmlns='urn:x'>"), "malformed_xml", "IBAN is not in"),
+        (edit(PAYMENT, "<IBAN>", "<Othr><Id>1</Id></Othr><IBAN>"), "malformed_xml", "both"),
+        (edit(PAYMENT, "<RmtInf>", "<RmtInf xmlns:x=''>"), "malformed_xml", "xmlns:x"),
+        (edit(PAYMENT, "<RmtInf>", "<RmtInf :a='1'>"), "malformed_xml", "colon"),
+        (edit(PAYMENT, "<RmtInf>", "<RmtInf><:a/>"), "malformed_xml", "colon"),
+        (edit(PAYMENT, "<RmtInf>", "<RmtInf><?a:b?>"), "malformed_xml", "colon"),
+        (edit(PAYMENT, "?>", " standalone='true'?>"), "malformed_xml", "standalone"),
+        (edit(PAYMENT, "\"1.0\"", "'2.0'"), "malformed_xml", "version"),
+        (edit(PAYMENT, "UTF-8", "US-ASCII"), "malformed_xml", "US-ASCII"),
+        (edit(&edit(PAYMENT, "UTF-8", "ISO-8859-1"), "Rent", "€"), "malformed_xml", "8859-1"),
         (String::new(), "malformed_xml", "not accepted"),
         ("{\"id\": 1}".into(), "malformed_xml", "1:1"),
         (PAYMENT[..PAYMENT.len() - 12].into(), "malformed_xml", "not accepted"),
@@ -226,6 +267,57 @@ fn bad_input_gets_its_reason_and_a_short_message() {
     }
     let undeclared = Message::read(&encoding_rs::WINDOWS_1252.encode(PAYMENT).0).unwrap_err();
     assert!(undeclared.message.contains("not UTF-8"), "{undeclared:?}");
+}
+
+#[test]
+fn a_type_is_known_however_a_hub_spells_it() {
+    for (expected, texts) in [
+        (Some(Kind::Payment), "pacs.008.001.08,PACS008,pacs.008,MT103,MT 103 STP,103,fin.103"),
+        (Some(Kind::Return), "pacs.004.001.10,MT103 RETN"),
+        (Some(Kind::Recall), "camt.056.001.08,MT192"),
+        (Some(Kind::Other), "pacs.009.001.08,pacs.002,camt.008,MT202COV,202"),
+        (None, "NOTPROVIDED,CTR,1000,MT"),
+    ] {
+        texts.split(',').for_each(|text| assert_eq!(Kind::named(text), expected, "{text}"));
+    }
+}
+
+#[test]
+fn a_term_is_honoured_or_refused() {
+    const NOON: u64 = 36 * 3_600_000;
+    // The deadline in hours from now, if the payment may begin now. That is noon in UTC on 2 January 1970.
+    let deadline = |created: &str, date: &str, times: &str| {
+        let terms = format!(
+            "<IntrBkSttlmDt>{date}</IntrBkSttlmDt><SttlmTmReq>{times}</SttlmTmReq><ChrgBr>"
+        );
+        let xml = edit(&edit(PAYMENT, "<ChrgBr>", &terms), "2026-01-05T09:30:00Z", created);
+        let Content::Payment(Payment { terms, .. }) = content(&xml) else { panic!("{xml}") };
+        let terms = terms.map_err(|it| it.reason)?;
+        terms.require_begun(Timestamp(NOON)).map_err(|it| it.reason)?;
+        Ok(terms.deadline.map(|it| (it.0 as i64 - NOON as i64) / 3_600_000))
+    };
+    let (in_utc, in_paris) = ("1970-01-02T12:00:00Z", "1970-01-02T13:00:00+01:00");
+    let refused = Err("unsupported_term");
+    for (created, date, times, expected) in [
+        (in_utc, "1970-01-01", "", Ok(None)),
+        // That day has begun in New Zealand, where the bank may be.
+        (in_utc, "1970-01-03", "", Ok(None)),
+        (in_utc, "1970-01-04", "", refused),
+        (in_utc, "1970-01-03Z", "", refused),
+        (in_paris, "1970-01-03", "", refused),
+        (in_utc, "2.1.1970", "", Err("malformed_xml")),
+        (in_utc, "1970-01-02", "<FrTm>12:30:00+01:00</FrTm>", Ok(None)),
+        (in_utc, "1970-01-02", "<FrTm>12:30:00Z</FrTm>", refused),
+        (in_utc, "", "<TillTm>15:00:00Z</TillTm><RjctTm>17:00:00Z</RjctTm>", Ok(Some(3))),
+        (in_utc, "1970-01-01", "<RjctTm>17:00:00-01:00</RjctTm>", Ok(Some(-18))),
+        (in_paris, "1970-01-02", "<CLSTm>17:00:00</CLSTm>", Ok(Some(4))),
+        (in_utc, "1970-01-02", "<RjctTm>17:00:00</RjctTm>", refused),
+    ] {
+        assert_eq!(deadline(created, date, times), expected, "{created} {date} {times}");
+    }
+    for method in ["COVE", "INDA", "INGA"] {
+        assert_eq!(payment("CLRG", method).terms.unwrap_err().reason, "unsupported_term");
+    }
 }
 
 #[test]

@@ -9,28 +9,28 @@ use wire::Problem;
 
 use super::{malformed, quote};
 
-/// A message in UTF-8 is returned as it is. Any other loses its declaration, which would now be wrong.
+const ASCII_LABELS: [&str; 3] = ["us-ascii", "ascii", "ansi_x3.4-1968"];
+
+/// The text has no byte-order mark. One that was not UTF-8 loses its declaration, which would now be wrong.
 pub fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, Problem> {
-    let encoding = match (Encoding::for_bom(bytes), bytes) {
-        (Some((marked, _)), _) => marked,
-        (None, [b'<', 0, ..]) => UTF_16LE,
-        (None, [0, b'<', ..]) => UTF_16BE,
-        (None, _) => declared(bytes)?,
-    };
-    let text =
-        encoding.decode_without_bom_handling_and_without_replacement(bytes).ok_or_else(|| {
-            let name = encoding.name();
-            malformed(format!(
-                "the bytes are not {name}; name their encoding in the XML declaration"
-            ))
-        })?;
-    if text.as_bytes() == bytes {
+    let text = decode_whole(bytes)?;
+    if bytes.ends_with(text.as_bytes()) {
         return Ok(text);
     }
-    let text = text.trim_start_matches('\u{feff}');
     let declaration = text.strip_prefix("<?xml").filter(|it| it.starts_with(char::is_whitespace));
     let rest = declaration.and_then(|it| it.split_once("?>"));
-    Ok(rest.map_or(text, |(_, rest)| rest).to_owned().into())
+    Ok(rest.map_or(&*text, |(_, rest)| rest).to_owned().into())
+}
+
+pub(super) fn decode_whole(bytes: &[u8]) -> Result<Cow<'_, str>, Problem> {
+    let (encoding, mark_len) = match (Encoding::for_bom(bytes), bytes) {
+        (Some(marked), _) => marked,
+        (None, [b'<', 0, ..]) => (UTF_16LE, 0),
+        (None, [0, b'<', ..]) => (UTF_16BE, 0),
+        (None, _) => (declared(bytes)?, 0),
+    };
+    let text = encoding.decode_without_bom_handling_and_without_replacement(&bytes[mark_len..]);
+    text.filter(|text| !text.starts_with('\u{feff}')).ok_or_else(|| not_in(encoding.name()))
 }
 
 fn declared(bytes: &[u8]) -> Result<&'static Encoding, Problem> {
@@ -38,7 +38,22 @@ fn declared(bytes: &[u8]) -> Result<&'static Encoding, Problem> {
         return Ok(UTF_8);
     };
     let Some(Ok(label)) = declaration.encoding() else { return Ok(UTF_8) };
+    let unknown = || malformed(format!("the encoding {} is unknown; use UTF-8", quote(&label)));
+    let encoding = Encoding::for_label_no_replacement(label.as_bytes()).ok_or_else(unknown)?;
+    // As browsers do, the library reads ASCII and some ISO encodings as a Windows code page that extends
+    // them. An XML parser does not, so the other bank would read the additional bytes differently.
+    let additional = match encoding.name().strip_prefix("windows-") {
+        _ if ASCII_LABELS.iter().any(|it| it.eq_ignore_ascii_case(&label)) => Some(0x80..=0xff),
+        Some(page) if !label.contains(page) => Some(0x80..=0x9f),
+        _ => None,
+    };
+    if additional.is_some_and(|range| bytes.iter().any(|byte| range.contains(byte))) {
+        return Err(not_in(&quote(&label)));
+    }
     // A declaration that could be read as ASCII is not in UTF-16, whatever it says.
-    let known = Encoding::for_label_no_replacement(label.as_bytes()).map(Encoding::output_encoding);
-    known.ok_or_else(|| malformed(format!("the encoding {} is unknown; use UTF-8", quote(&label))))
+    Ok(encoding.output_encoding())
+}
+
+fn not_in(encoding: &str) -> Problem {
+    malformed(format!("the bytes are not {encoding}; name their encoding in the XML declaration"))
 }

@@ -6,6 +6,9 @@ use super::{Written, Xml, clearing_reference, uetr};
 use crate::read::Labels;
 use crate::{Currency, ids};
 
+/// The schemas' `Max35Text`.
+const ID_LEN_MAX: usize = 35;
+
 /// A posting, with the labels of its payment's message as far as they are known.
 pub struct Entry {
     pub posting: Line,
@@ -16,6 +19,8 @@ pub struct Entry {
 pub struct Statement {
     pub account: AccountId,
     pub cutoff: CutoffNumber,
+    /// When the cut-off before was taken, if there was one.
+    pub opened_at: Option<Timestamp>,
     pub taken_at: Timestamp,
     /// Page 1 has the newest entries.
     pub page: u32,
@@ -27,7 +32,7 @@ pub struct Statement {
 }
 
 impl Entry {
-    /// Tells the posting from every other.
+    /// Tells the posting from every other in one ledger. [`ids::event_of_posting`] outlasts a restore.
     pub fn key_of(Line { movement, detail, .. }: &Line) -> String {
         let (step, leg) =
             detail.as_ref().map_or((0, 0), |it| (it.cause.step_number(), it.cause.leg()));
@@ -50,6 +55,7 @@ impl Entry {
             (Some(_), None) => "PAYMENT",
         };
         xml.within("Ntry", |xml| {
+            xml.text("NtryRef", &ids::event_of_posting(posting));
             signed(xml, currency, posting.change);
             xml.text("Sts/Cd", "BOOK");
             xml.time("BookgDt/DtTm", posting.time);
@@ -57,7 +63,7 @@ impl Entry {
             xml.text("BkTxCd/Prtry/Cd", kind);
             xml.within("NtryDtls/TxDtls", |xml| {
                 xml.within("Refs", |xml| {
-                    xml.optional("MsgId", labels.message.as_ref().map(|(id, _)| id));
+                    xml.optional("MsgId", labels.message_id());
                     xml.optional("InstrId", labels.instruction.as_ref());
                     xml.optional("EndToEndId", labels.end_to_end.as_ref());
                     xml.optional("UETR", posting.counterparty.and(uetr(posting.transfer)));
@@ -82,15 +88,15 @@ impl Entry {
 }
 
 pub fn notification(entry: &Entry, currency: &Currency) -> Written {
-    let (key, time) = (Entry::key_of(&entry.posting), entry.posting.time);
+    let (event, time) = (ids::event_of_posting(&entry.posting), entry.posting.time);
     Xml::message(
         "camt.054.001.08",
         "BkToCstmrDbtCdtNtfctn",
-        (&key, time),
+        (&event, time),
         |_| {},
         |xml| {
             xml.within("Ntfctn", |xml| {
-                xml.text("Id", &ids::key_of(key.as_bytes()));
+                xml.text("Id", &event);
                 account(xml, entry.posting.account, currency);
                 entry.write(xml, currency);
             });
@@ -100,14 +106,23 @@ pub fn notification(entry: &Entry, currency: &Currency) -> Written {
 
 impl Statement {
     pub fn write(&self, currency: &Currency) -> Written {
-        let &Self { cutoff, taken_at, page, is_last, before, ref entries, .. } = self;
-        let id = format!("{}-{cutoff}", self.account);
+        let &Self { cutoff, opened_at, taken_at, page, is_last, before, ref entries, .. } = self;
+        // A restore can lose a cut-off, and its number is then taken again at another time.
+        let moment = ids::key_of(taken_at.0.to_string().as_bytes());
+        let id = format!("{:.ID_LEN_MAX$}", format!("{}-{cutoff}-{moment:.8}", self.account));
         let after = entries.last().map_or(before, |entry| entry.posting.balance);
+        let [oldest, newest] = [entries.first(), entries.last()].map(|it| Some(it?.posting.time));
+        // A cut-off has the time at which it was asked for, and postings may join it a moment later.
+        let opened_at = [opened_at, oldest, Some(taken_at)].into_iter().flatten().min();
         let balances = [
-            (if is_last { "OPBD" } else { "ITBD" }, before),
-            (if page == 1 { "CLBD" } else { "ITBD" }, after),
+            if is_last { ("OPBD", before, opened_at) } else { ("ITBD", before, oldest) },
+            if page == 1 {
+                ("CLBD", after, newest.max(Some(taken_at)))
+            } else {
+                ("ITBD", after, newest)
+            },
         ];
-        let subject = format!("{id} {page} {}", taken_at.0);
+        let subject = format!("{}-{cutoff} {page} {}", self.account, taken_at.0);
         Xml::message(
             "camt.053.001.08",
             "BkToCstmrStmt",
@@ -122,11 +137,11 @@ impl Statement {
                     });
                     xml.text("ElctrncSeqNb", &cutoff.to_string());
                     account(xml, self.account, currency);
-                    for (kind, Balance(balance)) in balances {
+                    for (kind, Balance(balance), time) in balances {
                         xml.within("Bal", |xml| {
                             xml.text("Tp/CdOrPrtry/Cd", kind);
                             signed(xml, currency, balance);
-                            xml.time("Dt/DtTm", taken_at);
+                            xml.time("Dt/DtTm", time.unwrap_or(taken_at));
                         });
                     }
                     entries.iter().for_each(|entry| entry.write(xml, currency));

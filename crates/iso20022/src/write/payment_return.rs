@@ -3,8 +3,8 @@
 use model::{Line, ReturnLabel};
 
 use super::{Written, Xml, clearing_reference};
-use crate::Currency;
 use crate::read::Labels;
+use crate::{Currency, ids};
 
 /// `labels` are those of the payment that is returned.
 pub fn payment_return(
@@ -14,7 +14,7 @@ pub fn payment_return(
     currency: &Currency,
 ) -> Written {
     let reference = clearing_reference(posting.transfer);
-    let subject = format!("{reference} {}", label.number);
+    let subject = ids::event_of_posting(posting);
     let header = |xml: &mut Xml| {
         xml.text("NbOfTxs", "1");
         xml.text("SttlmInf/SttlmMtd", "CLRG");

@@ -1,6 +1,8 @@
 //! The status report, pacs.002, and the codes for the ledger's outcomes.
 
-use model::{Amount, DeclineReason, HoldEvent, ReasonCode, StepOutcome, Timestamp, TransferId};
+use model::{
+    Amount, DeclineReason, HoldEvent, ReasonCode, ReturnId, StepOutcome, Timestamp, TransferId,
+};
 use service::{PaymentHistory, StepKind, StepResult};
 
 use super::{Written, Xml, clearing_reference};
@@ -11,6 +13,8 @@ use crate::read::Labels;
 pub enum Status {
     Pending,
     Settled,
+    /// The payee has posted less than this amount, which only the ledger's own API allows.
+    PartOf(Amount),
     Declined(DeclineReason),
     Voided(ReasonCode),
     Expired,
@@ -30,10 +34,15 @@ impl Status {
         }
     }
 
+    pub fn of_post(posted: Amount, held: Amount) -> Self {
+        if posted == held { Self::Settled } else { Self::PartOf(held) }
+    }
+
     pub fn code(self) -> &'static str {
         match self {
             Self::Pending => "PDNG",
             Self::Settled => "ACSC",
+            Self::PartOf(_) => "ACWC",
             Self::Declined(_) | Self::Voided(_) | Self::Expired | Self::UnknownPayee => "RJCT",
         }
     }
@@ -43,6 +52,7 @@ impl Status {
         Some(match self {
             Self::Pending | Self::Settled => return None,
             Self::Voided(code) => code.get().unwrap_or(UNSPECIFIED),
+            Self::PartOf(_) => "AM09",
             Self::Expired => "AB05",
             Self::UnknownPayee => "RC01",
             Self::Declined(reason) => match reason {
@@ -74,8 +84,8 @@ impl Status {
 #[derive(Clone, Copy, Debug)]
 pub struct Report {
     pub id: TransferId,
-    /// The number of the step that had it.
-    pub step: u8,
+    /// Without one, it is the outcome of the payment itself.
+    pub of_return: Option<ReturnId>,
     pub status: Status,
     pub amount: Amount,
     pub time: Timestamp,
@@ -83,8 +93,8 @@ pub struct Report {
 
 impl Report {
     pub fn of_step(id: TransferId, result: StepResult, code: ReasonCode) -> Self {
-        let StepResult { number: step, amount, outcome, time, .. } = result;
-        Self { id, step, status: Status::of(outcome, code), amount, time }
+        let StepResult { amount, outcome, time, .. } = result;
+        Self { id, of_return: None, status: Status::of(outcome, code), amount, time }
     }
 
     pub fn of_present_state(history: &PaymentHistory) -> Self {
@@ -92,13 +102,26 @@ impl Report {
             if let StepKind::Void(code) = *kind { Some(code) } else { None }
         };
         let code = history.steps.iter().find_map(void).unwrap_or_default();
-        Self::of_step(history.terms.payment.id, history.state(), code)
+        let mut report = Self::of_step(history.terms.payment.id, history.state(), code);
+        if report.status == Status::Settled {
+            report.status = Status::of_post(report.amount, history.steps[0].1.amount);
+        }
+        report
     }
 
     pub fn write(&self, labels: &Labels, currency: &Currency) -> Written {
-        let Self { id, step, status, amount, time } = *self;
+        let Self { id, of_return, status, amount, time } = *self;
         let reference = clearing_reference(id);
-        let subject = format!("{reference} {step}");
+        // A restore can give a step another outcome, and its number to another return. A hub drops a
+        // message whose `MsgId` it knows, so that follows from what the report says.
+        let subject = match (of_return, status) {
+            (None, Status::Settled) => format!("{reference} 1"),
+            _ => {
+                let returned = of_return.map(wire::text::of_return_id).unwrap_or_default();
+                let (code, reason) = (status.code(), status.reason().unwrap_or_default());
+                format!("{reference} {returned} {code} {reason} {}", amount.get())
+            }
+        };
         Xml::message(
             "pacs.002.001.10",
             "FIToFIPmtStsRpt",
@@ -108,8 +131,16 @@ impl Report {
                 xml.within("TxInfAndSts", |xml| {
                     xml.original(id, labels);
                     xml.text("TxSts", status.code());
-                    xml.optional("StsRsnInf/Rsn/Cd", status.reason());
-                    if status == Status::Settled {
+                    if let Some(reason) = status.reason() {
+                        xml.within("StsRsnInf", |xml| {
+                            xml.text("Rsn/Cd", reason);
+                            if let Status::PartOf(held) = status {
+                                let [part, held] = [amount, held].map(|it| currency.text(it.get()));
+                                xml.text("AddtlInf", &format!("Only {part} of {held} has settled"));
+                            }
+                        });
+                    }
+                    if let Status::Settled | Status::PartOf(_) = status {
                         xml.time("FctvIntrBkSttlmDt/DtTm", time);
                     }
                     xml.text("ClrSysRef", &reference);
