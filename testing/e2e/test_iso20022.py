@@ -339,7 +339,7 @@ def test_a_relays_certificate_opens_no_node_and_passes_for_none(house):
     assert subprocess.run([*check, "-verify_ip", host, files[0]]).returncode != 0
 
 
-def test_beyond_loopback_a_gateway_demands_the_banks_own_certificates(house):
+def test_a_gateway_demands_the_banks_own_certificates(house):
     lab, folder = house.lab, house.lab.folder
     host, port = house.payer.addresses[0].split(":")
     lab.run("kill", "gateways")
@@ -356,7 +356,8 @@ def test_beyond_loopback_a_gateway_demands_the_banks_own_certificates(house):
         openssl(name, "-CA", "bank-ca.pem", "-CAkey", "bank-ca.key", *leaf)
     own = ["--listen", f"{host}:{port}", "--cert", "gateway.pem", "--key", "gateway.key", "--hub-ca"]
     for options, expected in [
-        (["--listen", f"0.0.0.0:{port}"], "--hub-ca"),
+        (["--listen", f"{host}:{port}"], "--hub-ca"),
+        (["--listen", f"0.0.0.0:{port}", "--trust-local-users"], "--hub-ca"),
         ([*own, ca], "cluster's authority"),
     ]:
         refusal = subprocess.run(gateway + options, cwd=folder, capture_output=True, text=True, timeout=60)
@@ -430,7 +431,8 @@ def test_a_hub_is_told_when_the_ledger_has_changed(house):
     assert payer.ending(lost) == "ACSC"
     # The lab restarts its gateways with the new cluster file. A bank's own goes on with the old one.
     address = "127.0.202.1:" + payer.addresses[0].split(":")[1]
-    with subprocess.Popen([*house.own_gateway(), "--listen", address], cwd=lab.folder) as process:
+    gateway = [*house.own_gateway(), "--listen", address, "--trust-local-users"]
+    with subprocess.Popen(gateway, cwd=lab.folder) as process:
         try:
             lab.run("restore", "--from", lab.folder / "backups")
             new, stale = lab.cluster["id"], Bank([address])

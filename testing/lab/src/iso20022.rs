@@ -127,6 +127,7 @@ impl Iso20022 {
                      --decimals {decimals} --timeout-seconds {timeout_seconds} --reject-account {reject_account}"
                 ));
                 arguments.extend(nearest_first.clone().map(|relay| format!("--relay={relay}")));
+                arguments.push("--trust-local-users".into());
                 arguments.push(format!("--directory={}", self.directory.display()));
                 services.push(Service {
                     name: format!("gateway-{member}{site}"),

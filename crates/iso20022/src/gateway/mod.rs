@@ -59,6 +59,8 @@ pub struct GatewayOptions {
     pub timeout: HoldSeconds,
     pub listen: SocketAddr,
     pub hub_tls: Option<HubTls>,
+    /// Whether it may do without `hub_tls` on a loopback address, where every local user can then pay.
+    pub trusts_local_users: bool,
 }
 
 struct Gateway {
@@ -81,8 +83,9 @@ struct Gateway {
 pub fn run_gateway(options: GatewayOptions) -> anyhow::Result<Infallible> {
     let GatewayOptions { cluster, member, reject_account, listen, .. } = options;
     ensure!(
-        options.hub_tls.is_some() || listen.ip().is_loopback(),
-        "whoever reaches {listen} could pay in your name; give --hub-ca, --cert and --key, or listen on loopback"
+        options.hub_tls.is_some() || options.trusts_local_users && listen.ip().is_loopback(),
+        "whoever reaches {listen} could pay in your name, so give --hub-ca, --cert and --key. On a \
+         loopback address of a machine that only the hub uses, --trust-local-users will do"
     );
     let tls = options.hub_tls.map(|files| files.load(&cluster.ca)).transpose()?;
     let (directory, file) = (Directory::load(&options.directory)?, options.directory.display());

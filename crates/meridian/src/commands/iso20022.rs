@@ -20,7 +20,8 @@ docs/iso20022.md explains these.
 
 Example:
   meridian iso20022 gateway --cluster bank.json --directory banks.csv --currency EUR --decimals 2 \\
-    --relay relay-a1 --relay relay-a2 --relay relay-b1 --relay relay-b2 --reject-account 1
+    --relay relay-a1 --relay relay-a2 --relay relay-b1 --relay relay-b2 --reject-account 1 \\
+    --hub-ca hubs.pem --cert gateway.pem --key gateway.key
   meridian iso20022 relay --cluster cluster.json --as relay --dir /var/lib/meridian-relay \\
     --listen 0.0.0.0:7501 --host relay-a1 --peer relay-a2 --peer relay-b1 --peer relay-b2
   meridian lab up --dir lab --sample 1000 --iso20022 && meridian iso20022 bench --dir lab";
@@ -78,7 +79,7 @@ struct Gateway {
     /// The site whose nodes are tried first
     #[arg(long, value_parser = PossibleValuesParser::new(["a", "b"]).try_map(|name| name.parse::<Site>()))]
     site: Option<Site>,
-    /// Any address but a loopback one needs --hub-ca
+    /// Where the bank's hubs connect
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7500")]
     listen: SocketAddr,
     /// Serve with mutual TLS, to whoever has a certificate from this authority of the bank's own
@@ -90,6 +91,11 @@ struct Gateway {
     /// That certificate's key
     #[arg(long, value_name = "FILE", requires = "hub_ca")]
     key: Option<PathBuf>,
+    // This spares a lab, or a hub with a machine to itself, the certificates. It is off because it admits
+    // every local program. See journal/decisions/2062-a-gateway-demands-certificates.md.
+    /// Without --hub-ca, serve plain HTTP on loopback. Every user of this machine can then pay in your name
+    #[arg(long, env = "MERIDIAN_TRUST_LOCAL_USERS", value_parser = FalseyValueParser::new())]
+    trust_local_users: bool,
 }
 
 #[derive(clap::Args)]
@@ -181,6 +187,7 @@ fn gateway(args: Gateway) -> Result<GatewayOptions> {
         timeout,
         listen,
         hub_tls,
+        trusts_local_users: args.trust_local_users,
     })
 }
 
