@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 this=$1 work=$2
-PATCH=testing/compat/version-10.patch
+PATCH=testing/compat/ungated.patch
 SEEDS=48
 
 # build NAME [PATCH]: builds the source on standard input, and keeps its two programs in the folder NAME. A copy of
@@ -81,20 +81,18 @@ must_catch() {
 
 older=$work/older newer=$this
 git archive "$(<testing/frozen/RELEASED)" | build older
-if [ -e $PATCH ]; then
-  newer=$work/newer
-  git ls-files -z --cached --others --exclude-standard | tar --create --null --ignore-failed-read -T - |
-    build newer $PATCH
-fi
 compare_samples $SEEDS
 drill
-if [ -e $PATCH ]; then
-  contain_a_mistake
-  must_catch entries "has an entry of version" compare_samples 1
-  must_catch records "differs from the one in its log" compare_samples 1
-  must_catch receipts "differs from the one in its log" compare_samples 1
-  must_catch checkpoints "the checkpoint differs" compare_samples 1
-  must_catch frames "still waiting for" drill
-  must_catch segments "run the release that wrote it" drill
-fi
+
+# The same checks must fail for a build that has mistakes planted in it.
+newer=$work/planted
+git ls-files -z --cached --others --exclude-standard | tar --create --null --ignore-failed-read -T - |
+  build planted $PATCH
+contain_a_mistake
+must_catch entries "has an entry of version" compare_samples 1
+must_catch records "differs from the one in its log" compare_samples 1
+must_catch receipts "differs from the one in its log" compare_samples 1
+must_catch checkpoints "the checkpoint differs" compare_samples 1
+must_catch frames "still waiting for" drill
+must_catch segments "run the release that wrote it" drill
 rm -r "$work/samples"

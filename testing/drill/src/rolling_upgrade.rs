@@ -265,16 +265,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_patch_that_makes_the_next_release_still_applies() {
+    fn the_patch_that_plants_ungated_changes_still_applies() {
         let root = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap();
         let mut git = Command::new("git");
         // Inside another repository, Git would pass over every file of this one.
         git.current_dir(root).env("GIT_CEILING_DIRECTORIES", root.parent().unwrap());
-        let output = git.args(["apply", "--check", "testing/compat/version-10.patch"]).output();
+        let output = git.args(["apply", "--check", "testing/compat/ungated.patch"]).output();
         let output = output.expect("this test needs Git");
         assert!(
             output.status.success(),
-            "version-10.patch no longer applies; testing/compat/README.md says how to mend it\n{}",
+            "ungated.patch no longer applies; testing/compat/README.md says how to mend it\n{}",
             String::from_utf8_lossy(&output.stderr)
         );
     }

@@ -1,4 +1,4 @@
-//! What released rules answer and archive in random runs, as `aa855f65` recorded it.
+//! What released rules answer and archive in random runs, as `aa855f65` recorded it, and `ee03c792` for rules 9.
 //!
 //! Old logs replay for ever, so no later change may alter a line of `reference.txt`. The digests cover
 //! every answer and each epoch's archive, and no message between partitions. The runs name their rules,
@@ -149,6 +149,7 @@ fn released_rules_answer_and_archive_as_they_did() {
         Career(&[R::V1, R::V8]),
         Career(&[R::V3, R::V4, R::V8]),
         Career(&[R::V1, R::V2, R::V3, R::V4, R::V5, R::V6, R::V7, R::V8]),
+        Career(&[R::V9]),
     ];
     let mut lines = String::new();
     for career in careers {
@@ -157,8 +158,8 @@ fn released_rules_answer_and_archive_as_they_did() {
             let traffic = Traffic {
                 is_hostile: seed % 4 == 3,
                 has_payments: seed % 6 != 5,
-                has_batches: false,
-                has_caps: false,
+                has_batches: career.0 == [R::V9] && seed % 6 != 5 && seed % 3 > 0,
+                has_caps: career.0 == [R::V9] && seed % 2 == 0,
             };
             let cluster = Cluster::run_under(seed, traffic, Some(career));
             let rules = cluster.groups[0].nodes[0].replica.partition().rules();
