@@ -122,3 +122,18 @@ def test_no_passing_error_during_a_start_is_taken_for_damage(lab):
     lab.lab("start", "all")
     lab.wait_until_whole()
     books.audit()
+
+
+def test_an_archive_file_that_stays_unreadable_is_not_repaired_without_end(lab):
+    lab.up(partitions=1)
+    books = Books(lab)
+    books.settle(books.new(30_000))
+
+    def size(name):
+        return sum(file.stat().st_blocks for file in (lab.disks[name].data / "archive").rglob("*.packed"))
+
+    lab.disks["a3"].inject("read", "/archive/0/000000000000.packed", errno.EIO, count=2**30)
+    log = lab.dir / "logs" / "a3.log"
+    wait_until("it has tried twice", lambda: log.read_text().count("repaired the archive") >= 2, gap=0.2)
+    assert log.read_text().count("although it has just been repaired") >= 2
+    assert size("a3") <= 4 * size("a2")

@@ -8,6 +8,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::time::Instant;
 
 use ledger::{ArchiveBatch, ArchiveOffset, CHECKSUM_LEN, Record};
 
@@ -168,6 +169,11 @@ impl Archive {
         self.damage.lock().range(..RecordStart(self.confirmed())).copied().collect()
     }
 
+    /// Whether a repair there may be tried now.
+    pub fn is_repair_due(&self, at: RecordStart) -> bool {
+        self.failed_repairs.lock().is_due(at.0, Instant::now())
+    }
+
     /// Fails if what a reader has taken for damage is an intact record in an unknown format.
     pub fn check_noted_damage(&self) -> io::Result<()> {
         self.damage_to_repair().into_iter().try_for_each(|at| self.check_format(at))
@@ -224,6 +230,16 @@ impl Archive {
         self.segments.sync(range.start.0..range.end.0)?;
         self.damage.lock().retain(|at| !range.contains(&at.0));
         drop(repairing);
+        let has_helped = !self.read(start, range.end).bytes.is_empty();
+        self.failed_repairs.lock().note(start.0, has_helped, Instant::now());
+        if !has_helped {
+            tracing::error!(
+                partition = self.partition.0,
+                byte = start.0.0,
+                "the archive cannot be read although it has just been repaired; check this disk"
+            );
+            return Ok(());
+        }
         // The damage may go on, and that of a packed block has also taken its earlier records.
         self.scrub(RecordStart(range.end));
         let earlier = block_of(range.start.0).start..range.start.0;

@@ -18,7 +18,7 @@ use crate::{Peers, frame};
 /// Repairs one place, and returns whether there was one that some peer could supply.
 pub fn repair(storage: &Storage, archive: &Archive) -> io::Result<bool> {
     let (partition, peers) = (archive.partition, &*storage.peers);
-    for at in archive.damage_to_repair() {
+    for at in archive.damage_to_repair().into_iter().filter(|&at| archive.is_repair_due(at)) {
         for source in storage.sources.in_order(peers.sources(partition)) {
             let (asked_at, answer) = (Instant::now(), ask(peers, source, partition, at.offset()));
             if let Ok(batch) =
