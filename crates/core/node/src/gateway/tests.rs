@@ -366,9 +366,13 @@ impl ChainFixture {
 
     /// Its reply waits until this round is confirmed, as it does while a site serves alone.
     fn held_for(round: Round) -> Self {
+        Self::of(4, round)
+    }
+
+    fn of(len: u128, round: Round) -> Self {
         let mut fixture = Fixture::with_calls(0, LEADER);
         let Fixture { gateway, config, outbox } = &mut fixture;
-        let chain = Chain::new((1..=4).map(|id| transfer(id, 5)).collect()).unwrap();
+        let chain = Chain::new((1..=len).map(|id| transfer(id, 5)).collect()).unwrap();
         let member = Caller::Member(7.try_into().unwrap());
         gateway.call(CallId(0), member, Call::Chain(chain), || round, config, outbox);
         start(gateway, config, outbox);
@@ -416,6 +420,23 @@ fn an_undecided_transfer_goes_alone_before_the_rest_of_its_chain() {
     assert_eq!(chain.respond([stored(1, 5), undecided(2), undecided(3), undecided(4)]), []);
     assert_eq!(chain.respond([unused(3), unused(2)]), [(2, false)]);
     assert_eq!(chain.respond([stored(2, 5), unused(4)]), [(3, false), (4, true)]);
+}
+
+#[test]
+fn a_chain_whose_transfers_are_decided_only_alone_is_not_logged_again_for_each() {
+    const LEN: u128 = 200;
+    let (mut chain, mut logged) = (ChainFixture::of(LEN, Round::default()), 0);
+    let look_up = |chain: &mut ChainFixture, first| {
+        Vec::from_iter((first..=LEN).rev().flat_map(|id| chain.respond([unused(id)])))
+    };
+    chain.respond([owner()]);
+    for id in 1..LEN {
+        logged += look_up(&mut chain, id).len();
+        chain.respond([Response::Undecided(TransferId(id), Epoch(id as u64))]);
+        assert_eq!(chain.respond([unused(id)]), [(id, false)]);
+        logged += chain.respond([stored(id, 5)]).len();
+    }
+    assert!(logged <= 10 * LEN as usize, "{logged} rows were logged");
 }
 
 #[test]

@@ -38,6 +38,17 @@ use crate::gateway::Outbox;
 use crate::message::{Finding, Query, Request, Response, StepFinding};
 use crate::offer::{Asked, Offer, may_debit};
 
+/// After a setback, a chain logs this many transfers for each that has been answered since.
+const WINDOW_GROWTH: usize = 8;
+
+/// A transfer of a chain that stayed undecided, and with it all that were logged behind it.
+#[derive(Clone, Copy, Serialize)]
+struct Setback {
+    index: usize,
+    /// Whether those debited several accounts. Their outcomes then depended on quotes from other partitions.
+    was_mixed: bool,
+}
+
 /// It is sealed between two responses. Its lists are left out of that, or the work would grow with the square of a
 /// chain's length. Their elements have check values of their own.
 #[derive(Serialize)]
@@ -67,7 +78,9 @@ pub(super) struct PaymentTask {
     ready: usize,
     /// The transfers from this index on are held back until those before it have answers.
     end: usize,
-    /// Whether those get `retry` instead, because no disk had time for a lookup.
+    /// The last transfer that stayed undecided, if any has.
+    setback: Option<Setback>,
+    /// Whether those that are held back get `retry` instead, because no disk had time for a lookup.
     is_refused: bool,
     /// A lookup must see this epoch: a barrier's, or one in which a transfer of the call stayed undecided.
     fresh_after: Option<Epoch>,
@@ -117,6 +130,7 @@ impl PaymentTask {
             ready: 0,
             is_refused: false,
             fresh_after: None,
+            setback: None,
         }
     }
 
@@ -273,6 +287,8 @@ impl PaymentTask {
                 // The first transfer must go alone. If the later ones went with it, they could take
                 // the room in its credit account again, and it would stay undecided for ever. Alone,
                 // it also gets its funds tested by its own partition, whatever other logs debit.
+                let was_mixed = self.end_of_first_account() < self.end;
+                self.setback = Some(Setback { index: self.first, was_mixed });
                 self.end = self.first + 1;
                 self.look_up(origin, outbox);
             }
@@ -380,7 +396,7 @@ impl PaymentTask {
             if self.is_refused {
                 return Some(self.give_up(RetryReason::Overloaded));
             }
-            self.end = self.len();
+            self.end = self.end_of_next_part();
             self.look_up(origin, outbox);
         }
         if self.ready >= self.end {
@@ -391,6 +407,25 @@ impl PaymentTask {
             self.log(origin, outbox);
         }
         None
+    }
+
+    /// How much of the rest of the chain to log now.
+    ///
+    /// Whatever left one transfer undecided may do the same to each of the next. If all the rest were logged
+    /// again every time, a chain of 1,000 could put half a million rows into the log. So after a setback the
+    /// parts begin small, and grow with each success. Transfers from one account need no quotes, so they can
+    /// go together if it was a quote that failed.
+    fn end_of_next_part(&self) -> usize {
+        let Some(Setback { index, was_mixed }) = self.setback else { return self.len() };
+        let window_end = self.first + WINDOW_GROWTH * (self.first - index).max(1);
+        let account_end = if was_mixed { self.end_of_first_account() } else { 0 };
+        window_end.max(account_end).min(self.len())
+    }
+
+    /// The end of the unanswered transfers that debit the same account as the first of them.
+    fn end_of_first_account(&self) -> usize {
+        let rest = &self.items[self.first..];
+        self.first + rest.iter().take_while(|it| it.asked.debit() == rest[0].asked.debit()).count()
     }
 
     /// The first step that is ready to be logged, and whose outcome depends on which clocks are right.
