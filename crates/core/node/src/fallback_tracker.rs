@@ -2,7 +2,8 @@
 //!
 //! Each leader says in which epochs the site without the grant was behind in its partition, and in
 //! which it kept up. Each replica of that site says which epochs it has stored. Every data node passes
-//! on all that it has heard, so the facts reach a machine by any path by which entries do.
+//! on all that it has heard, so the facts reach a machine by any path by which entries do, except through
+//! the witness. A node that has only that path works out for itself when it was cut off.
 //!
 //! Nothing here is stored. A node that has restarted keeps every copy until it hears the facts again.
 
@@ -14,6 +15,7 @@ use replication::{Location, Site};
 
 use crate::disk::Job;
 use crate::fallbacks::Retention;
+use crate::fallbacks::cut_off::{CutOff, Progress};
 use crate::fallbacks::evidence::{PartitionEvidence, SiteEvidence, Span, keep_later};
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
@@ -42,6 +44,8 @@ pub(crate) struct Tracker {
     /// What the disk was last told, and when that last had a new fact.
     retention: Retention,
     news_at: Option<Time>,
+    /// Set while this node hears nothing of the site that holds the grant.
+    cut_off: Option<CutOff>,
 }
 
 impl Tracker {
@@ -49,7 +53,8 @@ impl Tracker {
         let partitions = vec![PartitionEvidence::default(); partitions];
         let site = SiteEvidence { behind: Vec::new(), partitions };
         let sites = [site.clone(), site];
-        Self { sites, findings: BTreeMap::new(), retention: Retention::default(), news_at: None }
+        let (findings, retention, news_at, cut_off) = Default::default();
+        Self { sites, findings, retention, news_at, cut_off }
     }
 
     /// Whether the facts have just stopped coming. Each checkpoint in such a gap would keep one more fallback.
@@ -82,13 +87,17 @@ impl Tracker {
         let topology = replicator.topology();
         let Location::Site(own_site) = topology.location(outbox.me) else { return };
         let Some(site) = replicator.grant_holder().map(Site::other) else {
+            self.cut_off = None;
             return self.findings.clear();
         };
+        self.note_cut_off(site == own_site, site.other(), replicas, replicator, outbox);
         for replica in replicas.values() {
             self.judge(site, replica, replicator);
             // The disk may have installed a peer's checkpoint already, and its fallback ends there.
             if site == own_site && !state_transfers.is_copying(replica.id) {
                 let (before, last) = replica.stored_epochs();
+                // The copies of the epochs in which this node was cut off may have been deleted.
+                let before = before.max(self.retention.cut_off.map(Span::last).unwrap_or_default());
                 let known = &mut self.sites[site as usize].partitions[replica.id.index()];
                 keep_later(&mut known.stored, Span::after(before, last));
             }
@@ -103,6 +112,41 @@ impl Tracker {
         if site == own_site && (latest != *recoverable || evidence.behind != *behind) {
             (*recoverable, *behind) = (latest, evidence.behind.clone());
             self.news_at = Some(outbox.now);
+            outbox.disk(Job::KeepFallbacks(self.retention.clone()));
+        }
+    }
+
+    /// Tells the disk in which epochs this node has been cut off from the `holder`, if it is now.
+    ///
+    /// A congested link can make the holder's nodes seem dead while their entries still come. Their findings
+    /// then come too, so both signs are needed.
+    fn note_cut_off(
+        &mut self,
+        lacks_grant: bool,
+        holder: Site,
+        replicas: &Replicas,
+        replicator: &ReplicatorProxy,
+        outbox: &mut Outbox,
+    ) {
+        let hears_holder = replicator
+            .topology()
+            .at(Location::Site(holder))
+            .iter()
+            .any(|it| replicator.is_alive(it));
+        let has_news = self.news_at.is_some_and(|at| outbox.now < at + GAP.end);
+        if !lacks_grant || hears_holder || has_news {
+            self.cut_off = None;
+            return;
+        }
+        let progress = |replica: &Replica| Progress {
+            last_index: replicator.last_index(group(replica.id)),
+            executed_index: replica.last_index(),
+            epoch: replica.executor().logged(),
+        };
+        let progress = replicas.values().map(|it| (it.id, progress(it)));
+        let epochs = self.cut_off.get_or_insert_default().epochs(progress);
+        if epochs.is_some() && epochs != self.retention.cut_off {
+            self.retention.cut_off = epochs;
             outbox.disk(Job::KeepFallbacks(self.retention.clone()));
         }
     }

@@ -234,6 +234,8 @@ pub(crate) struct Positions {
     /// Whether no later entry is known to be committed.
     pub is_all_handed_over: bool,
     pub committed_and_durable: u64,
+    /// Where the log ends, whether or not that entry is committed.
+    pub last_index: u64,
 }
 
 impl Positions {
@@ -242,6 +244,7 @@ impl Positions {
             handed_over: replicator.applied_position(group),
             is_all_handed_over: replicator.has_applied_all(group),
             committed_and_durable: replicator.committed_and_durable(group),
+            last_index: replicator.last_index(group),
         };
         replicator.topology().groups().map(of_group).collect()
     }

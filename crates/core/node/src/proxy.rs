@@ -184,6 +184,10 @@ impl ReplicatorProxy {
         self.positions[usize::from(group.0)].committed_and_durable.min(self.log(group).taken.index)
     }
 
+    pub fn last_index(&self, group: GroupId) -> u64 {
+        self.positions[usize::from(group.0)].last_index
+    }
+
     /// A leader that had not taken every entry of earlier terms would not know where its log ends.
     pub fn leading(&self, group: GroupId) -> Option<u64> {
         let first = self.log(group).waiting.front();

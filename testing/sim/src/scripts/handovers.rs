@@ -64,7 +64,7 @@ impl World<'_> {
     }
 
     /// Destroys the site that holds the grant, and expects the other to serve by itself.
-    fn expect_handover(&mut self) {
+    pub(super) fn expect_handover(&mut self) {
         let holder = self.holder().expect("a site holds the grant");
         self.kill(Nodes::of_site(holder));
         self.expect_service();

@@ -2,7 +2,7 @@
 //! must keep what site B had saved in between, and its fallbacks must not pile up meanwhile.
 
 use node::{Message, Time};
-use replication::{LogId, Site};
+use replication::{LogId, NodeId, Site};
 use service::{Call, Caller};
 
 use super::degraded::cut_off_site_b;
@@ -25,6 +25,8 @@ scripts![
     only_half_of_an_evicted_site_hears_that_it_has_caught_up: SixMachines & FullWitness,
     evicted_site_whose_halves_are_cut_apart_keeps_few_fallbacks: SixMachines & FullWitness,
     site_that_stays_behind_in_one_partition_keeps_few_fallbacks: FullWitness,
+    site_that_follows_through_the_witness_keeps_few_fallbacks,
+    site_of_six_that_follows_through_the_witness_keeps_few_fallbacks: SixMachines,
     renewals_add_no_fallbacks: FullWitness,
     recovery_goes_back_past_the_fallback_of_a_change_of_leader: FullWitness,
 ];
@@ -102,6 +104,22 @@ fn evicted_site_whose_halves_are_cut_apart_keeps_few_fallbacks(world: &mut World
 
 fn site_that_stays_behind_in_one_partition_keeps_few_fallbacks(world: &mut World) {
     stay_behind_through_changes_of_leader(world, 0);
+}
+
+/// No finding of the leaders can reach site B. Once it is the only site left, it must still have every transfer.
+fn site_that_follows_through_the_witness_keeps_few_fallbacks(world: &mut World) {
+    world.cut(A, B);
+    await_site_a_alone(world);
+    await_checkpoints(world, 1);
+    world.wait_about_a_second();
+    let kept = |node: NodeId| world.disk(node.into()).partitions[&P1].fallbacks.len();
+    let before = (world.replicas_of(P1) & B).iter().map(kept).max().unwrap_or(0);
+    expect_few_fallbacks_through_many_checkpoints(world, before + FALLBACKS_MAX);
+    world.expect_handover();
+}
+
+fn site_of_six_that_follows_through_the_witness_keeps_few_fallbacks(world: &mut World) {
+    site_that_follows_through_the_witness_keeps_few_fallbacks(world);
 }
 
 pub(super) fn stay_behind_through_changes_of_leader(world: &mut World, changes: usize) {

@@ -25,6 +25,10 @@ impl Span {
         (before < last).then_some(Self { first: before.next(), last })
     }
 
+    pub fn last(self) -> Epoch {
+        self.last
+    }
+
     pub fn has(self, epoch: Epoch) -> bool {
         (self.first..=self.last).contains(&epoch)
     }

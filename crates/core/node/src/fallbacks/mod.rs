@@ -6,13 +6,15 @@
 //! checkpoint, the disk keeps the old one and the log after it as a *fallback*. That lets a recovery
 //! go back to any epoch from the old checkpoint's to the new one's, if the log reaches it.
 //!
-//! Every replaced copy is kept, unless the node knows one of two facts about those epochs:
+//! Every replaced copy is kept, unless the node knows one of three facts about those epochs:
 //!
 //! - The site can be recovered at a later epoch.
 //! - The site was *behind* in all of them: some partition had neither a voter nor a caught-up replica
 //!   in it. Nothing was promised of the site then.
+//! - This node was *cut off* in all of them, and got their entries from the witness. No leader has
+//!   counted on its copy, and it tells no neighbour that it has them.
 //!
-//! Both facts are about epochs, and stay true. So it does not matter when a node learns them, or
+//! These facts are about epochs, and stay true. So it does not matter when a node learns them, or
 //! whether its neighbours ever do: one that knows less only keeps more. `fallback_tracker` gathers them.
 //!
 //! Invariant: an epoch that counts as recoverable is never one in which the site was behind. Otherwise
@@ -20,6 +22,7 @@
 //!
 //! See "Fallbacks" in docs/design/storage.md.
 
+pub(crate) mod cut_off;
 pub(crate) mod evidence;
 
 use ledger::Epoch;
@@ -59,6 +62,8 @@ pub struct Retention {
     pub recoverable: Option<Epoch>,
     /// The epochs in which it is known to have been behind.
     pub(crate) behind: Vec<Span>,
+    /// The latest epochs in which this node was cut off from the site that holds the grant.
+    pub(crate) cut_off: Option<Span>,
 }
 
 /// What a disk must do before it replaces a checkpoint.
@@ -92,8 +97,17 @@ impl Retention {
         let new = FallbackId { number, grant: outage, epochs: Some(epochs) };
         Changes {
             make: (is_first || !self.can_do_without(&new)).then_some(new),
-            delete: of_outage.filter(|it| self.can_do_without(it)).collect(),
+            delete: of_outage
+                .filter(|it| self.can_do_without(it) || self.was_cut_off(it))
+                .collect(),
         }
+    }
+
+    /// Such a fallback is still made, and is deleted only at the next checkpoint. Otherwise the loss of the other
+    /// site and the witness, just as one partition is ahead, would cost all that this site has followed.
+    fn was_cut_off(&self, fallback: &FallbackId) -> bool {
+        let both = fallback.epochs.zip(self.cut_off);
+        both.is_some_and(|((own, next), span)| span.has(own) && span.has(next))
     }
 
     fn can_do_without(&self, fallback: &FallbackId) -> bool {
@@ -138,6 +152,13 @@ mod tests {
         let epochs: Vec<_> = (10..=1000).step_by(10).collect();
         let kept = replace(&Retention { behind, ..in_outage() }, &mut Vec::new(), &epochs);
         assert_eq!(kept, [10, 40]);
+    }
+
+    #[test]
+    fn a_node_that_is_cut_off_keeps_the_copies_from_before_that_and_its_latest() {
+        let retention = Retention { cut_off: Some(Span::new(25, 1000)), ..in_outage() };
+        let epochs: Vec<_> = (10..=1000).step_by(10).collect();
+        assert_eq!(replace(&retention, &mut Vec::new(), &epochs), [10, 20, 990]);
     }
 
     #[test]

@@ -177,6 +177,11 @@ impl Replica {
         (self.storage.stored_epochs.after, self.storage.stored_epochs.through)
     }
 
+    /// The index of the last entry that has been handed to the executor.
+    pub fn last_index(&self) -> u64 {
+        self.storage.last_index
+    }
+
     pub(super) fn note_stored_epochs(&mut self, replicator: &ReplicatorProxy) {
         let Storage { stored_epochs: stored, last_index, .. } = &mut self.storage;
         let (index, epoch) = stored.next;
