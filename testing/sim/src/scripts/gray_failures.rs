@@ -48,6 +48,7 @@ scripts![
     distance_is_no_fault,
     bursts_hiccups_and_silences_remove_nothing,
     bursts_that_keep_all_nodes_busy_remove_nothing,
+    overload_of_a_lone_site_does_not_send_its_leaders_round: ProductionRoles,
     two_slow_disks_among_busy_nodes_are_sidelined,
     slow_site_among_busy_nodes_is_evicted,
     slow_disk_among_busy_nodes_is_sidelined,
@@ -391,6 +392,26 @@ fn bursts_that_keep_all_nodes_busy_remove_nothing(world: &mut World) {
     }
     world.slow_turns(busiest, longest);
     world.expect("the slow node is sidelined", |world| world.sidelined() == busiest);
+}
+
+/// Whichever node leads has more work than it can do, and the others have time to spare. One change of leader shows
+/// that. Leadership may also return once to the node that had it first.
+fn overload_of_a_lone_site_does_not_send_its_leaders_round(world: &mut World) {
+    world.kill(B);
+    world.reach("site A serves alone", |world| world.holder() == Some(Site::A));
+    world.wait_about_a_second();
+    let (mut leaders, mut were_out, mut removals) = (Nodes::default(), Nodes::default(), 0);
+    for _ in 0..200 {
+        let leading: Nodes = world.partitions().filter_map(|it| world.leader(it)).collect();
+        if std::mem::replace(&mut leaders, leading) != leading {
+            world.slow_turns(A - leading, Duration::ZERO);
+            world.slow_turns(leading, ms(40));
+        }
+        world.wait(50..=50);
+        let out = world.sidelined();
+        removals += (out - std::mem::replace(&mut were_out, out)).iter().count();
+    }
+    check!(removals == 1, "nodes were sidelined {removals} times");
 }
 
 /// The others execute most of the time, but keep up with ease.

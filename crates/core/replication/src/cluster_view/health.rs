@@ -23,6 +23,8 @@ use crate::topology::{Location, NodeId, Site};
 const CONFIRM_FOR: Duration = Duration::from_millis(50);
 /// How long the others' load excuses slow disks. That outlasts a burst, and the readings' memory of it.
 const DISK_EXCUSED_FOR: Duration = Duration::from_secs(3);
+/// How long a node remembers that a leader was overworked. In an overload, the next leader is so well within this time.
+const OVERWORK_REMEMBERED_FOR: Duration = Duration::from_secs(5);
 /// A site must be too slow for this long before it is evicted, so that one stall does not cost the second copy.
 /// With the time to notice, that is about the second after which a disk counts as hung.
 const EVICT_AFTER: Duration = Duration::from_millis(750);
@@ -82,6 +84,8 @@ pub(super) struct Health {
     shared_stall: Duration,
     suspected_since: Option<Time>,
     slow_disks_since: Option<Time>,
+    /// Until when the load, and not this machine, is taken for the cause if it leads and is overworked.
+    leading_is_hard_until: Time,
     own: Probation,
     is_sidelined: bool,
     /// The sidelined peers, and the peers that led a group, as of the last tick.
@@ -329,15 +333,38 @@ impl ClusterView {
         members
     }
 
+    /// Whether this node is overworked only because it leads under too much load.
+    ///
+    /// A leader has more to do than its followers, so in an overload it alone may fall behind, just as a slow
+    /// machine would. Only a change of leader tells the two apart. If this node kept up while another leader
+    /// did not, and falls behind now that it leads, then a third would do no better.
+    fn is_overworked_by_leading(&mut self) -> bool {
+        let (now, leaders) = (self.now(), self.health.leaders);
+        let is_overworked = self.health.report.is_overworked();
+        let is_excused =
+            is_overworked && leaders.has(self.me) && now < self.health.leading_is_hard_until;
+        let others = (leaders & self.peers.alive()).without(self.me);
+        let keeps_up_beside_one =
+            !is_overworked && others.iter().any(|it| self.health_of(it).is_overworked());
+        if is_excused || keeps_up_beside_one {
+            self.health.leading_is_hard_until = now + OVERWORK_REMEMBERED_FOR;
+        }
+        is_excused
+    }
+
     fn judge_self(&mut self) {
         let (me, now, was_sidelined) = (self.me, self.now(), self.health.is_sidelined);
+        let is_excused = self.is_overworked_by_leading();
         if !was_sidelined && self.health.report.slow_parts().next().is_none() {
             let disk = Duration::from_micros(self.health.report[Part::Disk].mean_us.into());
             self.health.slow_disks_since.take_if(|_| disk < LATE_FROM);
             self.health.suspected_since = None;
             return;
         }
-        let members = self.members_without_excuse_for(|slow| slow.has(me));
+        let mut members = self.members_without_excuse_for(|slow| slow.has(me));
+        if let Some(own) = members.iter_mut().find(|it| it.node == me && is_excused) {
+            own.report = own.report.without_overwork();
+        }
         let suspects = verdict::suspects(&members, me);
         let is_next = suspects.first() == Some(&me) && self.has_traffic();
         let health = &mut self.health;

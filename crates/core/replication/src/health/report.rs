@@ -94,6 +94,20 @@ impl Report {
         Part::ALL.into_iter().filter(|&part| self[part].is_slow)
     }
 
+    /// Whether the node cannot keep up with its work. That alone does not tell a slow machine from too much load.
+    /// Stalls count only while it is busy, when its own threads may be keeping each other from the cores.
+    pub fn is_overworked(&self) -> bool {
+        let is_busy = u128::from(self.busy_us) >= DELAY_IF_BUSY.as_micros() / 4;
+        self[Part::Execution].is_slow || self[Part::Stalls].is_slow && is_busy
+    }
+
+    pub fn without_overwork(mut self) -> Self {
+        for part in [Part::Stalls, Part::Execution] {
+            self.readings[part as usize] = Reading::default();
+        }
+        self
+    }
+
     #[cfg(test)]
     pub fn with(mut self, part: Part, millis: u16) -> Self {
         let mean_us = 1000 * u32::from(millis);

@@ -53,11 +53,16 @@ impl Member {
 }
 
 /// The mean delay that the load alone could cause on any of these nodes. One of them may be busy only
-/// because it leads, so the second busiest counts.
+/// because it leads, so the second busiest counts. A site that serves alone may have only one or two
+/// nodes to compare with. Then the busiest counts, unless it leads and there is another.
 fn delay_from_load<'a>(members: impl Iterator<Item = &'a Member>) -> u64 {
-    let mut delays: Vec<_> = members.map(|it| it.report.busy_us).collect();
+    let mut delays: Vec<_> = members.map(|it| (it.report.busy_us, it.leads)).collect();
     delays.sort_unstable();
-    delays.into_iter().nth_back(1).unwrap_or(0).into()
+    match delays[..] {
+        [] => 0,
+        [(busiest, _)] | [_, (busiest, false)] => busiest.into(),
+        [.., (second, _), _] => second.into(),
+    }
 }
 
 /// The length of the stalls that most nodes keep having, which is zero unless their machines are starved.
