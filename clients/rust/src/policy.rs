@@ -8,8 +8,9 @@ use std::time::Duration;
 use config::{Amendment, Cluster, Policy, Serial, Site, VouchRequest, Vouched};
 use futures_util::future::join_all;
 use hyper::Method;
+use serde::Deserialize;
 use serde_json::Value;
-use service::{Caller, STANDBY_WAIT};
+use service::{Caller, STANDBY_WAIT, Standing};
 
 use crate::json::{Failure, TIMEOUT};
 use crate::{AttemptError, Endpoint, KnownLedger};
@@ -23,6 +24,8 @@ pub struct NodePolicy {
     pub serial: Serial,
     /// Whether the ledger's standby has the amendment, if it is a restriction and there is one.
     pub saved_at_standby: Option<bool>,
+    /// A ledger that has ended does not know what its successor has revoked.
+    pub standing: Standing,
 }
 
 /// Why a node did not give its policy.
@@ -102,6 +105,8 @@ async fn ask(
     let saved_at_standby = json["saved_at_standby"].as_bool();
     let unreadable =
         |error| Failure { serial: Some(serial), ..AttemptError::because(error).into() };
+    // Release 9 does not say.
+    let standing = Standing::deserialize(&json["standing"]).unwrap_or_default();
     let policy = serde_json::from_value(json).map_err(unreadable)?;
-    Ok(NodePolicy { policy, serial, saved_at_standby })
+    Ok(NodePolicy { policy, serial, saved_at_standby, standing })
 }

@@ -17,6 +17,7 @@ mod pages;
 mod payments;
 mod roles;
 mod standby;
+mod standing;
 mod status;
 mod verification;
 mod versions;
@@ -51,6 +52,7 @@ pub use standby::{
     PartitionPosition, STANDBY_LAG_MAX_MS, STANDBY_WAIT, StandbyMachine, StandbyPosition,
     StandbyReport, StandbyStatus, StandbyStop, standby_operator,
 };
+pub use standing::Standing;
 pub use status::{
     CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, OpenHolds, PartitionStatus,
     Protection, Status, Unconfirmed,

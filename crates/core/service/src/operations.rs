@@ -68,6 +68,10 @@ pub enum Operation {
     AmendPolicy,
     /// An amendment of the policy is this too, if a rate limit would rise.
     RaiseRateLimit,
+    /// An amendment that has nothing but a closure is this instead.
+    CloseOrReopen,
+    /// A standby's first report is this too, and so is an amendment that gives a standby up.
+    ChangeStandby,
     /// States that machines have their newest disks.
     Vouch,
     Upgrade,
@@ -206,6 +210,7 @@ impl Operation {
             Self::ChangeMachines => (RunCluster, AsRead(256), Untouched),
             Self::AmendPolicy => (RunCluster, LocalInTouch, Imposed),
             Self::RaiseRateLimit => (RunCluster, LocalInTouch, Lifted),
+            Self::CloseOrReopen | Self::ChangeStandby => (RunCluster, LocalInTouch, Untouched),
             Self::Upgrade | Self::Verify => (RunCluster, LocalInTouch, Untouched),
             // It is for a ledger that is out of touch. The word of a revoked certificate counts nowhere that knows of that.
             Self::Vouch => (RunCluster, Local, Untouched),

@@ -34,6 +34,7 @@ mod maintenance;
 mod member_commands;
 mod mistakes;
 mod monitoring;
+mod moved_ledger;
 mod old_history;
 mod openapi;
 mod openapi_client;

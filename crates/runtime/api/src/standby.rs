@@ -128,11 +128,6 @@ impl StandbyLink {
         cuts.get(&partition)?.iter().rfind(|part| part.state.epoch() == epoch).cloned()
     }
 
-    /// Whether the node may give no answer, because the ledger is moving to its standby or has moved.
-    pub fn is_closed(&self, policy: &Policy) -> bool {
-        policy.closure_of(self.ledger).is_closed()
-    }
-
     pub fn add_to(&self, status: &mut Status, policy: &Policy) {
         let closure = policy.closure_of(self.ledger);
         if closure.is_closed() {

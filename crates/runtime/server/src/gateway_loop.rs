@@ -12,14 +12,13 @@ use std::time::Instant;
 use api::Responder;
 use config::Policy;
 use node::{CallId, CheckValue, Effect, FullQueues, GatewayStage, Input, Sealed, Time, ToGateway};
-use service::{Call, Caller, Reply, RetryReason};
+use service::{Call, Caller, Operation, Reply, RetryReason, Standing};
 use slab::Slab;
 use store::Store;
 
 use crate::batch_interval::BatchInterval;
 use crate::inbox::{GatewayWork, Inboxes, Work};
 use crate::peers::Peers;
-use crate::supersession::Superseded;
 
 #[derive(Clone)]
 pub(crate) struct Gateway {
@@ -36,11 +35,9 @@ struct GatewayLoop {
     responders: Slab<Responder>,
     standby: Arc<api::StandbyLink>,
     peers: Peers,
-    /// While this is set, the node answers nothing but its status.
-    superseded: Option<Superseded>,
-    /// While this is set, it answers only its status and notes for the audit log. It is read after a turn's inputs
-    /// have been taken, so a cut that is asked for after the closure has all that any answer has shown.
-    is_closed: bool,
+    /// It decides which calls are started and answered. It is read after a turn's inputs have been taken, so a
+    /// cut that is asked for after the ledger has been closed has all that any answer has shown.
+    standing: Standing,
     /// The policy against which the pending calls were last checked.
     enforced: Arc<Policy>,
     /// What the API was last told.
@@ -69,8 +66,7 @@ impl Gateway {
             responders: Slab::new(),
             standby,
             peers,
-            superseded: None,
-            is_closed: false,
+            standing: Standing::Serving,
             enforced: Arc::default(),
             full_queues: FullQueues::default(),
             work: Vec::new(),
@@ -121,8 +117,7 @@ impl GatewayLoop {
         // already revoked. It learns that before it has a route again, and must not start them. So the
         // policy is read after the batches that could bring such a route have left the inbox.
         let policy = self.peers.0.gossip.policy();
-        self.superseded = self.peers.0.supersession.known();
-        self.is_closed = self.standby.is_closed(&policy);
+        self.standing = self.peers.0.supersession.standing(&policy);
         for work in work.drain(..) {
             match work {
                 GatewayWork::Calls(by, calls) => self.take_calls(by.open(), calls, &policy, now),
@@ -159,8 +154,7 @@ impl GatewayLoop {
             if policy.is_revoked(responder.serial()) {
                 continue;
             }
-            let is_closed_to_it = self.is_closed && !matches!(call, Call::Note(_));
-            if (self.superseded.is_some() || is_closed_to_it) && call != Call::Status {
+            if !self.standing.allows(call.operation()) {
                 responder.send(Reply::Retry(RetryReason::NoQuorum));
                 continue;
             }
@@ -212,14 +206,14 @@ impl GatewayLoop {
                 status.waiting_for.extend(telemetry::stuck_log(&status.seen_by));
                 status.recoveries.clone_from(&self.peers.0.gossip.recoveries);
                 self.standby.add_to(&mut status, &self.peers.0.gossip.policy());
-                self.superseded.iter().for_each(|it| it.add_to(&mut status));
+                self.peers.0.supersession.known().iter().for_each(|it| it.add_to(&mut status));
                 status.judge();
                 Reply::Status(status).into()
             }
-            it if self.superseded.is_some() || self.is_closed && !matches!(it, Reply::Noted) => {
-                Reply::Retry(RetryReason::OutcomeUnknown).into()
-            }
-            _ => reply,
+            Reply::Noted if self.standing.allows(Operation::Note) => reply,
+            _ if self.standing == Standing::Serving => reply,
+            // The call was started before the ledger was closed.
+            _ => Reply::Retry(RetryReason::OutcomeUnknown).into(),
         }
     }
 

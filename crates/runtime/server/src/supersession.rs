@@ -18,9 +18,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result};
-use config::{Certificate, Cluster, Identity, Notary, PolicyFile, Serial, Signed, Site};
+use config::{Certificate, Cluster, Identity, Notary, Policy, PolicyFile, Serial, Signed, Site};
 use serde::{Deserialize, Serialize};
-use service::Status;
+use service::{Standing, Status};
 use uuid::Uuid;
 
 /// The news that another ledger has replaced this node's.
@@ -89,6 +89,11 @@ impl Supersession {
 
     pub fn known(&self) -> Option<Superseded> {
         self.lock().clone()
+    }
+
+    /// The ledger's standing under this policy.
+    pub fn standing(&self, policy: &Policy) -> Standing {
+        if self.lock().is_some() { Standing::Superseded } else { policy.standing_of(self.ledger) }
     }
 
     /// Takes the news from the holder of this certificate, if it is to be believed.

@@ -49,6 +49,7 @@ impl Survivor<'_> {
             {
                 let policy = store::as_owner_of(self.data, || PolicyFile::open(self.data))??;
                 folder.standby = policy.current().standby_of(ledger);
+                folder.has_moved = policy.current().closure_of(ledger).is_final;
             }
         }
         if let Step::ListRequests(doubt) = step {

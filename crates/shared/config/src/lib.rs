@@ -97,7 +97,7 @@ pub use size::Size;
 pub use standby::{Closure, Standby, Succession};
 pub use tls::anonymous_api_tls;
 pub use trust::Trust;
-pub use two_person::{CONFIRM_WITHIN, TwoPersonRule};
+pub use two_person::{CONFIRM_WITHIN, Consent, TwoPersonRule};
 pub use vouches::{VouchRequest, Vouched, Vouches};
 
 /// How long before its expiry the warnings about a node's certificate begin. The alert

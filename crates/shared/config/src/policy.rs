@@ -17,6 +17,7 @@ use std::time::Duration;
 use model::{MemberId, OperatorName};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use service::Operation;
 use uuid::Uuid;
 
 use crate::{Closure, RecentActs, Serial, Site, Standby, TwoPersonRule, Vouches};
@@ -62,7 +63,7 @@ pub struct Policy {
     /// Whether the two-person rule is on, as of an epoch of the ledger. Only nodes set it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub two_person: Option<TwoPersonRule>,
-    /// The digest of the last replacement of a machine that each certificate has asked for under that rule.
+    /// The digest of the last replacement of a machine, or the last move to the standby, that each certificate has asked for under that rule.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     #[schemars(with = "BTreeMap<String, Versioned<String>>")]
     pub machine_requests: BTreeMap<Serial, Versioned<String>>,
@@ -128,6 +129,18 @@ impl Amendment {
     /// Whether it concerns who may call, or how often.
     pub fn may_restrict(&self) -> bool {
         !self.revoke.is_empty() || !self.limits.is_empty()
+    }
+
+    /// What this amendment asks of the node. A ledger that has been closed may allow only some of that.
+    pub fn operations(&self) -> impl Iterator<Item = Operation> {
+        let rest = Self { closure: None, ..self.clone() };
+        let only_closes = self.closure.is_some() && rest.only_revokes() && rest.revoke.is_empty();
+        let all = [
+            (!only_closes, Operation::AmendPolicy),
+            (self.closure.is_some(), Operation::CloseOrReopen),
+            (self.give_up_standby.is_some(), Operation::ChangeStandby),
+        ];
+        all.into_iter().filter_map(|(is_asked, operation)| is_asked.then_some(operation))
     }
 
     pub fn only_revokes(&self) -> bool {

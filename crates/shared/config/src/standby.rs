@@ -7,6 +7,7 @@
 use model::Note;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use service::Standing;
 use uuid::Uuid;
 
 use crate::{Policy, Signed, Stamp, Versioned, note};
@@ -74,6 +75,18 @@ impl Closure {
         Self { turn: self.turn.saturating_add(is_needed.into()), ..self }
     }
 
+    /// Whether an operator may make this change. A ledger is closed and reopened one turn at a time, so
+    /// that a next turn is always left. Only the closure that is in force can become final.
+    pub fn may_become(self, next: Self) -> bool {
+        if self.is_final {
+            false
+        } else if next.is_final {
+            self.is_closed() && next.turn == self.turn
+        } else {
+            next.turn < u32::MAX && next.turn.checked_sub(self.turn) == Some(1)
+        }
+    }
+
     pub(crate) fn note(self, set: Stamp) -> Note {
         let Self { ledger, turn, is_final } = self;
         let (kind, what) = match (self.is_closed(), is_final) {
@@ -99,6 +112,21 @@ impl Policy {
     pub fn closure_of(&self, ledger: Uuid) -> Closure {
         let known = self.closure.map(|set| set.value).filter(|closure| closure.ledger == ledger);
         known.unwrap_or(Closure { ledger, turn: 0, is_final: false })
+    }
+
+    /// What the policy says of the ledger. Only a node can know that it has been superseded.
+    pub fn standing_of(&self, ledger: Uuid) -> Standing {
+        match self.closure_of(ledger) {
+            Closure { is_final: true, .. } => Standing::Moved,
+            closure if closure.is_closed() => Standing::Closing,
+            _ => Standing::Serving,
+        }
+    }
+
+    /// The policy has room for one closure, and that of the later ledger wins a merge. So a node lets in
+    /// no other ledger's, which would displace its own.
+    pub fn keep_only_closure_of(&mut self, ledger: Uuid) {
+        self.closure.take_if(|closure| closure.value.ledger != ledger);
     }
 
     pub(crate) fn merge_closure(&mut self, other: Option<Versioned<Closure>>) {
@@ -144,6 +172,18 @@ mod tests {
         policy.merge_standby(Some(second));
         policy.amend(give_up, set);
         assert!(policy.has_given_up(id) && policy.standby_of(ledger) == Some(second.id));
+    }
+
+    #[test]
+    fn an_operator_can_only_take_the_next_turn_or_make_the_present_closure_final() {
+        let at = |turn, is_final| Closure { ledger: Uuid::nil(), turn, is_final };
+        let all = [0, 1, 2, 3, u32::MAX - 1, u32::MAX].map(|it| [at(it, false), at(it, true)]);
+        let successors =
+            |of: Closure| Vec::from_iter(all.concat().into_iter().filter(|&it| of.may_become(it)));
+        assert_eq!(successors(at(0, false)), [at(1, false)]);
+        assert_eq!(successors(at(1, false)), [at(1, true), at(2, false)]);
+        assert_eq!(successors(at(1, true)), []);
+        assert_eq!(successors(at(u32::MAX - 1, false)), [], "nobody could reopen it");
     }
 
     #[test]

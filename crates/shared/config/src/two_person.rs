@@ -28,6 +28,24 @@ pub struct TwoPersonRule {
     pub is_on: bool,
 }
 
+/// An act that two operators must both ask for. The policy keeps only this digest of it.
+pub struct Consent(String);
+
+impl Consent {
+    pub fn to_change(change: &MachineChange) -> Self {
+        Self::to(change)
+    }
+
+    /// To close the ledger at this turn, for a move to its standby.
+    pub fn to_close(ledger: Uuid, turn: u32) -> Self {
+        Self::to(&("close", ledger, turn))
+    }
+
+    fn to(act: &impl Serialize) -> Self {
+        Self(format!("{:x}", Sha256::digest(serde_json::to_vec(act).expect("it is plain data"))))
+    }
+}
+
 impl Policy {
     /// Whether the rule is on in this ledger, or `None` if no replica has said.
     pub fn two_person_rule_of(&self, ledger: Uuid) -> Option<bool> {
@@ -44,36 +62,27 @@ impl Policy {
         self.two_person < Some(seen) && self.two_person_rule_of(seen.ledger) != Some(seen.is_on)
     }
 
-    /// Whether an operator other than `now.by` has lately asked for this very change, with a key that is still valid.
-    pub fn has_other_request_for(&self, change: &MachineChange, now: Stamp) -> bool {
-        self.requests_for(change, now)
+    /// Whether an operator other than `now.by` has lately asked for this very act, with a key that is still valid.
+    pub fn has_other_request_for(&self, consent: &Consent, now: Stamp) -> bool {
+        self.requests_for(consent, now)
             .any(|(key, asked)| asked.by != now.by && !self.is_revoked(key))
     }
 
     /// Whether the holder of `key` has.
-    pub fn has_request_for(&self, change: &MachineChange, key: Serial, now: Stamp) -> bool {
-        self.requests_for(change, now).any(|(asker, _)| asker == key)
+    pub fn has_request_for(&self, consent: &Consent, key: Serial, now: Stamp) -> bool {
+        self.requests_for(consent, now).any(|(asker, _)| asker == key)
     }
 
     /// Takes the place of that key's earlier request, so that no flood can displace another's.
-    pub fn add_request_for(&mut self, change: &MachineChange, key: Serial, now: Stamp) {
+    pub fn add_request_for(&mut self, consent: &Consent, key: Serial, now: Stamp) {
         let set = now.after(self.machine_requests.get(&key).map(|earlier| earlier.set));
-        self.machine_requests.insert(key, Versioned { set, value: digest(change) });
+        self.machine_requests.insert(key, Versioned { set, value: consent.0.clone() });
     }
 
-    fn requests_for(
-        &self,
-        change: &MachineChange,
-        now: Stamp,
-    ) -> impl Iterator<Item = (Serial, Stamp)> {
-        let wanted = digest(change);
+    fn requests_for(&self, consent: &Consent, now: Stamp) -> impl Iterator<Item = (Serial, Stamp)> {
         self.machine_requests.iter().filter_map(move |(&key, Versioned { set, value })| {
             let age = Duration::from_millis(set.at_ms.abs_diff(now.at_ms));
-            (*value == wanted && age < CONFIRM_WITHIN).then_some((key, *set))
+            (*value == consent.0 && age < CONFIRM_WITHIN).then_some((key, *set))
         })
     }
-}
-
-fn digest(change: &MachineChange) -> String {
-    format!("{:x}", Sha256::digest(serde_json::to_vec(change).expect("it is plain data")))
 }

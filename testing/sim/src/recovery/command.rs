@@ -190,6 +190,7 @@ impl World<'_> {
             }
             Failed::Refused(
                 why @ (Refusal::Diverged(_)
+                | Refusal::Moved
                 | Refusal::DamagedPlan(_)
                 | Refusal::RivalOnLostMachine { .. }
                 | Refusal::FalsePlan(_)

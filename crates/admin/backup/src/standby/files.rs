@@ -132,7 +132,9 @@ impl fmt::Display for Halt {
         match self {
             Self::Check(stop) => stop.fmt(formatter),
             Self::Replaced(by) => write!(formatter, "its ledger has been replaced by ledger {by}"),
-            Self::GivenUp => formatter.write_str("its ledger has given it up"),
+            Self::GivenUp => {
+                formatter.write_str("its ledger has given it up, or has moved to another standby")
+            }
         }
     }
 }

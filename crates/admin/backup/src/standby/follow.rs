@@ -159,7 +159,7 @@ impl Follower {
             if sources.contact.is_outdated()? {
                 sources = self.connect()?;
             }
-            if !self.machine.has_halted() {
+            if self.machine.follows() {
                 match sources.round(books, &own_ends) {
                     Ok(()) => {
                         books.cut.iter().for_each(|cut| self.machine.note_position(cut.position()));

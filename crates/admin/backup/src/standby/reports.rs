@@ -3,6 +3,7 @@
 //! Each node has a task of its own, so neither a silent node nor a long round delays the others' news.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -36,6 +37,8 @@ pub(super) struct Machine {
     followed: Mutex<Followed>,
     policy: Mutex<Policy>,
     succession: Mutex<Option<Succession>>,
+    /// Whether a node has taken one of its reports since it started.
+    is_heard: AtomicBool,
 }
 
 /// The ledger's data nodes, and the tasks that call them. The tasks end when this is dropped.
@@ -89,6 +92,7 @@ impl Machine {
             followed: followed.into(),
             policy: Policy::load(dir.path())?.unwrap_or_else(Policy::default).into(),
             succession: Succession::load(dir.path())?.into(),
+            is_heard: AtomicBool::new(false),
             dir,
             via,
         }))
@@ -98,7 +102,14 @@ impl Machine {
         self.state.send_modify(|state| state.0 = Some(position));
     }
 
-    pub fn has_halted(&self) -> bool {
+    /// Whether the machine should fetch the next cut. It fetches its first only once the ledger has taken a
+    /// report from it. A ledger that has moved takes none from a new standby, and goes on making cuts for the
+    /// old one. Their times would claim the answers that its successor has given since.
+    pub fn follows(&self) -> bool {
+        !self.has_halted() && (self.state.borrow().0.is_some() || self.is_heard.load(Relaxed))
+    }
+
+    fn has_halted(&self) -> bool {
         self.state.borrow().1.is_some()
     }
 
@@ -152,7 +163,7 @@ impl Machine {
         loop {
             let (position, halt) = state.borrow_and_update().clone();
             let stopped = if let Some(Halt::Check(stop)) = halt { Some(stop) } else { None };
-            match client
+            let answer = client
                 .report(&StandbyReport {
                     newest_rules: ledger::Rules::NEWEST.get(),
                     standby: self.cluster.id,
@@ -163,8 +174,9 @@ impl Machine {
                     saved_policy,
                     expires: self.expires,
                 })
-                .await
-            {
+                .await;
+            self.is_heard.fetch_or(matches!(answer, Ok(Some(_))), Relaxed);
+            match answer {
                 Ok(Some(ReportAnswer { policy: Some(policy), number })) => {
                     block_in_place(|| self.merge(policy))?;
                     // An answer to a member may be waiting for this.

@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use backup::Progress;
 use backup::standby::{Candidate, Machines, Plan};
 use config::{Amendment, Closure, Cluster, Loss, Policy, Stamp};
+use uuid::Uuid;
 
 use crate::commands::require_status;
 use crate::policy::Answers;
@@ -42,9 +43,21 @@ fn at_every_node(ledger: &Cluster, closure: Option<Closure>) -> Result<Policy> {
 }
 
 /// Fails if the move could not be made now. It does not close the ledger.
-pub fn check(machines: &mut Machines, ledger: &Cluster) -> Result<()> {
-    at_every_node(ledger, None)?;
+pub fn check(machines: &mut Machines, ledger: &Cluster, standby: Uuid) -> Result<()> {
+    let policy = at_every_node(ledger, None)?;
+    if policy.closure_of(ledger.id).is_closed() {
+        ensure_moves_to(standby, ledger, &policy)?;
+    }
     machines.catch_up().map(drop)
+}
+
+/// A closed ledger keeps the standby that it had, so this lets only one standby take over.
+fn ensure_moves_to(standby: Uuid, ledger: &Cluster, policy: &Policy) -> Result<()> {
+    ensure!(
+        policy.standby_of(ledger.id) == Some(standby),
+        "the ledger has been closed for a move to another standby; see its `meridian status`"
+    );
+    Ok(())
 }
 
 /// Closes the ledger for good, and returns the plan for which the standby is prepared. If that fails while the
@@ -52,13 +65,14 @@ pub fn check(machines: &mut Machines, ledger: &Cluster) -> Result<()> {
 pub fn hand_over(
     machines: &mut Machines,
     ledger: &Cluster,
+    standby: Uuid,
     stamp: Stamp,
     progress: Progress,
 ) -> Result<Plan> {
     let closed = at_every_node(ledger, None)?.closure_of(ledger.id).toward(true);
     let mut close_and_prepare = || {
         progress("closing the ledger");
-        at_every_node(ledger, Some(closed))?;
+        ensure_moves_to(standby, ledger, &at_every_node(ledger, Some(closed))?)?;
         let last_answered = machines.catch_up()?;
         let loss_of = |tried: &Candidate| {
             ensure!(

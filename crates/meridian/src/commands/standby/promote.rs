@@ -83,7 +83,7 @@ pub fn run(args: Args) -> Result<Report> {
         Some(plan) => plan,
         None if args.planned => {
             let ledger = planned::followed(&machines, cluster)?;
-            planned::check(&mut machines, &ledger)?;
+            planned::check(&mut machines, &ledger, cluster.id)?;
             let consequences = format!(
                 "Ledger {} will close for good, and its standby will go on from its last answer.",
                 ledger.id
@@ -96,7 +96,7 @@ pub fn run(args: Args) -> Result<Report> {
             } else if !args.yes && !ask_to_type("promote", &consequences)? {
                 return Ok(not_confirmed());
             }
-            planned::hand_over(&mut machines, &ledger, stamp(), &progress)?
+            planned::hand_over(&mut machines, &ledger, cluster.id, stamp(), &progress)?
         }
         None => {
             let stopped = names_in(&machines.ledger()?, &args.stopped)?;

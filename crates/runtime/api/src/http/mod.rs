@@ -6,6 +6,7 @@
 mod admin;
 mod backup;
 mod certificates;
+mod closure;
 mod console;
 mod health;
 mod holds;

@@ -14,7 +14,7 @@ use axum::http::{Method, Uri};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::MethodRouter;
-use config::{Amendment, Policy, PolicyFile, Sightings, VouchRequest, Vouched};
+use config::{Amendment, PolicyFile, Sightings, VouchRequest, Vouched};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use service::{
     Handling, MachineChange, Operation, Reply, StandbyReport, Status, Verification, VerifyRequest,
@@ -25,8 +25,8 @@ use super::postings::{DecisionJson, FeedJson, StatementJson};
 use super::proposals::ProposalJson;
 use super::{
     AccountJson, BatchResults, Caller, ErrorResponse, OPENAPI, OpeningResults, Shared,
-    TransferResult, admin, backup, certificates, console, health, holds, members, pages, payments,
-    policy, proposals, refuse, request, standby, upgrade, verdicts, verification, vouch,
+    TransferResult, admin, backup, certificates, closure, console, health, holds, members, pages,
+    payments, policy, proposals, refuse, request, standby, upgrade, verdicts, verification, vouch,
 };
 use crate::admin_json::{ChangeResult, Cutoff, CutoffList};
 use crate::audit_json::AuditPage;
@@ -126,8 +126,8 @@ pub(super) fn all() -> Vec<Route> {
             .types::<(), ProposalJson>(),
         post("/v1/machines", ChangeMachines, super::change_machines)
             .types::<MachineChange, Status>(),
-        get("/v1/policy", ReadPolicy, policy::read).types::<(), Policy>(),
-        post("/v1/policy", AmendPolicy, policy::amend).types::<Amendment, policy::AmendedPolicy>(),
+        get("/v1/policy", ReadPolicy, policy::read).types::<(), policy::NodePolicy>(),
+        post("/v1/policy", AmendPolicy, policy::amend).types::<Amendment, policy::NodePolicy>(),
         post("/v1/vouch", Vouch, vouch::vouch).types::<VouchRequest, Vouched>(),
         post("/v1/upgrade", Upgrade, upgrade::upgrade)
             .types::<upgrade::UpgradeRequest, upgrade::Upgraded>(),
@@ -214,6 +214,12 @@ async fn guard(
         return Err(if has_body { refuse(request, refusal).await } else { refusal });
     }
     if let Some(operator) = session.operator() {
+        // Which operations an amendment asks for depends on its body, so its handler checks those.
+        if operation != Operation::AmendPolicy
+            && let Err(problem) = closure::check_standing(operator.backend.standing(), operation)
+        {
+            return Err(refuse(request, problem).await.into());
+        }
         request.extensions_mut().insert(operator);
     } else {
         session.count_local_read().map_err(Problem::from)?;

@@ -8,14 +8,16 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::http::Uri;
 use axum::{Extension, Json};
-use config::{Standby, Succession};
+use config::{Policy, Stamp, Standby, Succession};
 use ledger::Epoch;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use service::StandbyReport;
+use service::{Operation, StandbyReport, Standing};
+use uuid::Uuid;
 use wire::{Class, Problem};
 
 use super::backup::{Partition, not_here, paced, partition_of, range};
+use super::closure::check_standing;
 use super::pages::parameters;
 use super::{BATCH_BYTES_MAX, Caller, ErrorResponse, SMALL_BYTES_MAX, Shared, request};
 use crate::StandbyLink;
@@ -57,13 +59,35 @@ pub(super) async fn report(
         let message = format!("the ledger has given up the standby {id}, or has a later one");
         return Err(Problem::new(Class::Conflict, "standby_given_up", message).into());
     }
-    // Nothing is gained by waiting for a standby that has no cut yet.
-    if report.position.is_some() && policy.standby_of(link.ledger) != Some(id) {
-        let standby = Standby { id, is_given_up: false, of: link.ledger, set: session.stamp() };
-        shared.policy.enforce(|policy| policy.merge_standby(Some(standby)));
+    if policy.standby_of(link.ledger) != Some(id) {
+        let mut verdict = Ok(());
+        shared.policy.enforce(|policy| {
+            verdict = admit(policy, link.ledger, &report, session.stamp());
+        });
+        verdict?;
     }
     operator.backend.standby_reported(&report);
     Ok(Json(link.hear(report, operator.may_watch().then_some(&shared.policy))))
+}
+
+/// Takes the first reports of a new standby. A closed ledger takes none, because it could then move a
+/// second time, and both standbys would go on with the same money.
+fn admit(
+    policy: &mut Policy,
+    ledger: Uuid,
+    report: &StandbyReport,
+    set: Stamp,
+) -> Result<(), Problem> {
+    let standing = policy.standing_of(ledger);
+    if standing == Standing::Moved {
+        let message = "the ledger has moved to another standby";
+        return Err(Problem::new(Class::Conflict, "standby_given_up", message));
+    }
+    check_standing(standing, Operation::ChangeStandby)?;
+    // Nothing is gained by waiting for a standby that has no cut yet.
+    let standby = Standby { id: report.standby, is_given_up: false, of: ledger, set };
+    policy.merge_standby(report.position.is_some().then_some(standby));
+    Ok(())
 }
 
 pub(super) async fn succession(
