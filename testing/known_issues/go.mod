@@ -1,0 +1,3 @@
+module knownissues
+
+go 1.25
