@@ -620,6 +620,15 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-950](bugs/clients-950-step-3-spared-a-transfer-that-was-given-up.md) | Across two changes of ledger, step 3 spared a transfer that had been given up | Fixed |
 | [clients-951](bugs/clients-951-step-4-paid-anew-too-little-and-too-much.md) | Step 4 did not pay an expired hold anew, and let a returned payment be paid twice | Fixed |
 | [clients-1652](bugs/clients-1652-the-rust-client-cannot-read-a-new-reason.md) | The Rust client cannot read a reason for a decline that is newer than itself | Fixed |
+| [clients-2210](bugs/clients-2210-the-end-of-a-stopped-batch-overtakes-its-start.md) | The end of a stopped ordered batch can overtake its start | Open |
+| [clients-2211](bugs/clients-2211-a-split-amount-becomes-a-small-hold.md) | `batch` reads the amount 2,500 as a hold of 2 for 500 seconds | Open |
+| [clients-2212](bugs/clients-2212-a-mainframe-file-pays-nothing.md) | `batch` pays nothing of a file with a mainframe's line ends, and exits with 0 | Open |
+| [clients-2214](bugs/clients-2214-the-412-of-a-new-ledger-has-no-checksum.md) | The answer that announces a new ledger has no checksum | Open |
+| [clients-2215](bugs/clients-2215-java-alters-a-reference.md) | The Java client pays with another reference than it was given | Open |
+| [clients-2216](bugs/clients-2216-a-dry-run-names-no-rows.md) | `batch --dry-run` does not say which rows are paid | Open |
+| [clients-2217](bugs/clients-2217-a-python-client-dies-with-its-tasks.md) | A Python client is dead once its tasks are cancelled | Open |
+| [clients-2218](bugs/clients-2218-a-broken-live-feed-skips-a-page.md) | A common library skips a page when a live feed breaks | Open |
+| [clients-2219](bugs/clients-2219-paused-rows-hold-up-a-batch.md) | Under a rate limit, paused rows hold up a batch's other payments | Open |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -769,6 +778,11 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-1365](bugs/liveness-1365-commands-past-the-bound-on-unstable-epochs.md) | Commands were logged past the bound on unstable epochs | Fixed |
 | [ledger-1366](bugs/ledger-1366-a-settlement-time-before-its-transfer.md) | A settlement time was 45 ms before its transfer was sent | Fixed |
 | [ledger-1610](bugs/ledger-1610-an-ordered-row-lacked-its-batchs-headroom.md) | An ordered row lacked the headroom that its batch had brought | Fixed |
+| [ledger-2213](bugs/ledger-2213-a-delayed-unblock-lifts-a-later-block.md) | A delayed unblock lifts a block that another program confirmed later | Open |
+| [ledger-2220](bugs/ledger-2220-a-refused-opening-succeeds-when-retried.md) | A refused opening creates its money when it is retried | Open |
+| [ledger-2221](bugs/ledger-2221-a-cursor-past-a-lost-cut-off-is-accepted.md) | A feed cursor past a lost cut-off is accepted once that number is taken again | Open |
+| [ledger-2222](bugs/ledger-2222-a-restore-reuses-the-audit-logs-numbers.md) | After a restore, a reader of the audit log misses new entries | Open |
+| [ledger-2232](bugs/ledger-2232-a-clock-counts-as-synchronized-once-ntpd-starts.md) | A clock counts as synchronized as soon as ntpd starts | Open |
 | [liveness-1367](bugs/liveness-1367-the-witness-missed-a-calls-deadline.md) | The witness did not reply to a call by its deadline | Fixed |
 | [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [liveness-1022](bugs/liveness-1022-an-overloaded-leader-answered-every-call-too-late.md) | An overloaded leader answered every call too late | Fixed |
@@ -914,6 +928,19 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-1650](bugs/operations-1650-a-promotion-left-the-operator-without-a-certificate.md) | A promotion left the operator without a valid certificate | Fixed |
 | [operations-1870](bugs/operations-1870-memory-still-grows-after-two-hours.md) | A node's memory still grows after two hours of payments | Open |
 | [operations-1910](bugs/operations-1910-a-recovery-compares-only-the-standbys-epoch.md) | A recovery compares only the standby's epoch with the survivors' | Fixed |
+| [operations-2225](bugs/operations-2225-a-bookings-id-can-be-used-up.md) | A net can never be booked once its booking's ID is used for something else | Open |
+| [operations-2226](bugs/operations-2226-one-huge-net-stops-every-settlement.md) | One huge net stops every member's settlement | Open |
+| [operations-2227](bugs/operations-2227-the-recipe-for-a-default-credits-twice.md) | The manual's recipe for a default credits the bank twice | Open |
+| [operations-2228](bugs/operations-2228-the-central-banks-file-alters-an-agent.md) | The file for the central bank has an altered agent | Open |
+| [operations-2231](bugs/operations-2231-two-runs-of-seal-make-replace-a-seal.md) | Two runs of `seal make` at once replace a seal | Open |
+| [operations-2233](bugs/operations-2233-one-slow-clock-hides-the-standbys-lag.md) | One slow clock hides the standby's lag | Open |
+| [operations-2241](bugs/operations-2241-a-new-root-shuts-out-release-8-commands.md) | A new root shuts out members that use the command of release 8 | Open |
+| [operations-2242](bugs/operations-2242-a-new-standby-is-revoked-from-the-start.md) | A new standby's certificate can be revoked from the start | Open |
+| [operations-2243](bugs/operations-2243-no-alert-while-payments-are-paused.md) | No alert fires while every payment is paused | Open |
+| [operations-2244](bugs/operations-2244-a-used-proposal-is-shown-as-awaiting-approval.md) | After a loss, a proposal that was used is listed as awaiting approval | Open |
+| [operations-2245](bugs/operations-2245-an-empty-node-without-stores-waits-in-silence.md) | An empty node whose cluster file lacks `history` waits for ever | Open |
+| [operations-2246](bugs/operations-2246-an-approved-import-hides-its-wait-for-the-clocks.md) | An approved import hides that it waits for the clocks | Open |
+| [operations-2247](bugs/operations-2247-the-console-disagrees-with-the-status.md) | The console can look healthy when the status does not, and can give wrong advice | Open |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -1125,6 +1152,15 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-965](bugs/security-965-a-site-that-is-behind-demands-a-second-operator.md) | At a site that was catching up, a large revocation needs a second operator even without the rule | Fixed |
 | [security-1631](bugs/security-1631-an-earlier-ca-pem-brought-a-retired-root-back.md) | An earlier `ca.pem` brought a retired root back | Fixed |
 | [security-1651](bugs/security-1651-the-standbys-earlier-certificate-stays-valid.md) | The command that ends the standby's rotation fails | Fixed |
+| [security-2223](bugs/security-2223-some-refused-acts-are-not-audited.md) | Some refused acts of an operator are missing from the audit log | Open |
+| [security-2224](bugs/security-2224-a-machine-is-added-without-an-audit-entry.md) | A machine can be added without an audit entry | Open |
+| [security-2229](bugs/security-2229-a-seal-shows-another-members-balance.md) | A seal can tell one member another's balance | Open |
+| [security-2230](bugs/security-2230-seal-make-signs-over-an-altered-seal.md) | `seal make` signs over an altered seal | Open |
+| [security-2236](bugs/security-2236-a-refreshed-file-revokes-in-the-old-ledger.md) | After a promotion, a second admin host revokes keys in the old ledger | Open |
+| [security-2237](bugs/security-2237-a-revoked-standby-key-stops-the-ledger.md) | A standby's revoked key can stop the ledger | Open |
+| [security-2238](bugs/security-2238-a-wrong-id-ends-every-standby.md) | One operator ends the standby with a wrong ID, and a restore can then panic | Open |
+| [security-2239](bugs/security-2239-a-promotion-uses-up-its-operators-revocation.md) | Whoever promotes the standby cannot revoke a stolen key that day | Open |
+| [security-2240](bugs/security-2240-a-retired-root-comes-back.md) | A restore or a promotion brings a retired root back | Open |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -1201,6 +1237,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [storage-1380](bugs/storage-1380-a-gap-closed-over-records-that-were-only-cached.md) | After a failed fsync, a gap closed over records that were only in the cache | Fixed |
 | [storage-1381](bugs/storage-1381-a-repair-went-to-a-deleted-file.md) | A repair went to a file that had been deleted | Fixed |
 | [storage-1382](bugs/storage-1382-a-refilled-node-may-report-false-damage.md) | With object storage, a refilled node reported damage that it did not have | Fixed |
+| [storage-2234](bugs/storage-2234-a-brief-500-makes-the-ledger-unsound.md) | Two seconds of errors from a store make `verify` say `unsound` | Open |
+| [storage-2235](bugs/storage-2235-neighbouring-damaged-blocks-are-never-repaired.md) | Damaged blocks that are neighbours are never repaired | Open |
 | [promises-1632](bugs/promises-1632-the-checker-demanded-partial-totals-after-any-migration.md) | The Go checker demanded partial totals after any migration | Fixed |
 
 ## How to read an entry

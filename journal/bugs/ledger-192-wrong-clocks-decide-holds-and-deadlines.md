@@ -29,3 +29,5 @@ and the witness has kept the time of its last stop, as a machine without a batte
 `both_sites_that_start_with_the_same_fast_time_do_not_take_the_time_along` is expected to fail.
 
 **Cost.** After a rightful jump of most clocks, as when all machines were suspended, times are early and holds wait until two nodes are restarted. A leader needs a report from the other site unless its own has the grant, and one from any peer within 200 ms.
+
+What stays open is shown on real processes by [`both_sites_start_an_hour_ahead_and_decline_a_timely_payment.py`](../../testing/known_issues/both_sites_start_an_hour_ahead_and_decline_a_timely_payment.py), which is expected to fail.

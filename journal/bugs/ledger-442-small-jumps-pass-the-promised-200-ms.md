@@ -40,3 +40,5 @@ It proposed to net a step ahead against an earlier step back. We did not, becaus
 **It is fixed now,** because late holds with right clocks are far likelier than that pair. Steps are netted, and a step stands once the steady clock has followed it to its end and ten minutes have passed.
 The price is that a wrong step which nobody undoes in that time ends holds early by under 2 s, as it always did after a restart. [The promises](../../docs/promises.md#the-settlement-time) state that bound.
 `holds_end_on_time_once_a_small_jump_back_of_every_clock_has_been_undone` and `holds_end_on_time_without_a_restart_after_a_small_correction_of_every_clock` fail without it.
+
+What stays open is shown on real processes by [`a_small_step_back_settles_a_late_payment.py`](../../testing/known_issues/a_small_step_back_settles_a_late_payment.py), which is expected to fail.

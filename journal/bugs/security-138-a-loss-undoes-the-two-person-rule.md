@@ -28,3 +28,5 @@ Without a store, the backup and the host's files are then the same as if the rul
 
 ## Cost
 Approved proposals must be approved again.
+
+What stays open is shown on real processes by [`a_restore_turns_the_two_person_rule_off.py`](../../testing/known_issues/a_restore_turns_the_two_person_rule_off.py), which is expected to fail. There the restore also loses a revocation that the other host had made.

@@ -19,3 +19,5 @@ so all of those would have to lapse. An honest operator's stop of a failing memb
 Today's harm is a wait that one operator ends, by revoking the key and undoing its acts. A lapse would trade that for payments that cannot be undone.
 
 **Test.** `one_operator_cannot_suspend_every_member` is expected to fail.
+
+So is [`one_operator_stops_every_member_and_lifts_restrictions.py`](../../testing/known_issues/one_operator_stops_every_member_and_lifts_restrictions.py), in which one operator also lifts a colleague's suspension and block. The fix to try for that is to require two operators for lifting any restriction.
