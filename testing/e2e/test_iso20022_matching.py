@@ -80,6 +80,10 @@ def check_a_tx_id_that_is_used_twice(house: House) -> None:
     )
     only_debtors_agent = (agent("InstdAgt", 7), f"<OrgnlTxRef>{agent('DbtrAgt', 9)}</OrgnlTxRef>")
     balances = house.balances(12, 56)
+    assert (
+        payee.send(paid.message("pacs.002", only_debtors_agent, about("ON-ITS-WAY")))
+        == "404 unknown_transfer"
+    )
     for family in ("pacs.002", "pacs.004"):
         assert payee.send(paid.message(family, only_debtors_agent)) == WRONG
         assert payee.send(paid.message(family, only_debtors_agent, about("PAY-1"))) == "ACSC"

@@ -14,7 +14,7 @@ use wire::{Problem, text};
 
 use super::Gateway;
 use super::delivery::{Stored, Summary};
-use super::resolver::{Purpose, final_refusal};
+use super::resolver::{Purpose, unless_refused};
 use crate::http::Failure;
 use crate::ids;
 use crate::read::{self, Content, Message};
@@ -148,8 +148,8 @@ impl Gateway {
         let (id, names) = (posting.transfer, Names::of_posting(posting));
         let amount: Amount =
             posting.change.unsigned_abs().try_into().expect("a posting moves an amount");
-        match posting.detail.as_ref().map(|detail| detail.cause) {
-            Some(PostingCause::Return(label)) if posting.change > 0 => {
+        match posting.detail.as_ref().map(|detail| (detail.cause, detail.reference)) {
+            Some((PostingCause::Return(label), _)) if posting.change > 0 => {
                 if let Some(payee) = posting.counterparty.and_then(|it| self.directory.owner(it))
                     && let Some((kind, _, bytes)) = self
                         .message_of_return(
@@ -165,14 +165,16 @@ impl Gateway {
                 let written = write::payment_return(posting, label, &labels, &self.currency);
                 Ok(Item { stand_in: true, ..Item::written(names, id, written) })
             }
-            Some(PostingCause::Post { leg: 0 }) => {
+            Some((PostingCause::Post { leg: 0 }, reference)) => {
                 let summary = self.summary_of(posting, Lane::Payments).await?;
                 // A posting does not say how much was held, so only the message or the ledger can.
-                let held = match summary.amount {
-                    Some(asked) if asked == amount => asked,
-                    _ => self.require(id).await?.steps[0].1.amount,
+                let status = if summary.amount == Some(amount) || ids::key_in(&reference).is_none()
+                {
+                    Status::Settled
+                } else {
+                    let _turn = self.lookups.acquire().await;
+                    Report::of_present_state(&self.require(id).await?).status
                 };
-                let status = Status::of_post(amount, held);
                 let report = Report { id, of_return: None, status, amount, time: posting.time };
                 Ok(Item::written(names, id, report.write(&summary.labels, &self.currency)))
             }
@@ -200,7 +202,7 @@ impl Gateway {
                 }
                 _ => None,
             }
-            && let Ok(payment) = final_refusal(self.resolve(&original, purpose, sender).await)?
+            && let Some(payment) = unless_refused(self.resolve(&original, purpose, sender).await)?
             && payment.parties == parties.map(Some)
         {
             return Ok(Item::relayed(Names::of_recall(key), payment.hold.id, kind, bytes));

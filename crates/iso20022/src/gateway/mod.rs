@@ -77,6 +77,8 @@ struct Gateway {
     has_tls: bool,
     recent: Cache<TransferId, Recent>,
     places: Semaphore,
+    /// An old page of the inbox needs a lookup for each post, and must not send them all at once.
+    lookups: Semaphore,
 }
 
 /// Serves until the process ends. It may be killed at any moment.
@@ -114,6 +116,7 @@ pub fn run_gateway(options: GatewayOptions) -> anyhow::Result<Infallible> {
             has_tls: tls.is_some(),
             recent: Cache::new(RECENT_PAYMENTS_MAX),
             places: Semaphore::new(REQUESTS_AT_ONCE_MAX),
+            lookups: Semaphore::new(resolver::LOOKUPS_AT_ONCE),
         });
         let routes = routes::routes(gateway.clone());
         tokio::spawn(async move {

@@ -18,8 +18,8 @@ use crate::ids;
 use crate::read::{self, Payment};
 use crate::write::{Report, Status};
 
-const ONWARD: &str = "a payment to you has this UETR, so this one can never settle; send it with \
-    another UETR, or with only a TxId";
+const ANOTHER_BANKS: &str =
+    "another member has used this ID, so your payment can never settle under it; give it a new one";
 
 impl Gateway {
     pub(super) async fn pay(&self, payment: &Payment, bytes: &Bytes) -> Result<Report, Failure> {
@@ -33,19 +33,27 @@ impl Gateway {
             Err(refusal) => refusal,
         };
         // The same bytes may have been paid with another directory or time-out, or while a relay served.
-        let Some(history) = self.look_up(id).await? else { return Err(refusal.into()) };
-        if !self.owns(history.terms.payment.debit).await? {
+        if let Some(history) = self.look_up(id).await? {
+            let first = history.terms.payment;
+            if self.owns(first.debit).await? {
+                let is_repeat = first.reference == reference;
+                return if is_repeat {
+                    Ok(self.present_state(&history))
+                } else {
+                    Err(refusal.into())
+                };
+            }
             // The ID belongs to a payment to this bank. Its questions about that are ambiguous from now on,
             // and all its gateways must know so before it hears of the refusal.
             match self.relays.store(&ids::key_of_onward(id), self.member, bytes).await {
                 Err(problem) if problem.class != Class::Conflict => return Err(problem.into()),
-                _ if refusal.class != Class::Conflict => {}
-                _ => return Err(Problem { message: ONWARD.into(), ..refusal }.into()),
+                _ => {}
             }
-        } else if history.terms.payment.reference == reference {
-            return Ok(self.present_state(&history));
         }
-        Err(refusal.into())
+        Err(match refusal.class {
+            Class::Conflict => Problem { message: ANOTHER_BANKS.into(), ..refusal }.into(),
+            _ => refusal.into(),
+        })
     }
 
     /// Returns the outcome, unless the ID was decided before.

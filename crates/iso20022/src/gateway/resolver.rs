@@ -20,7 +20,7 @@ use crate::ids;
 use crate::read::{Content, Kind, Labels, Message, Name, Original, quote};
 use crate::relay::Lane;
 
-const LOOKUPS_AT_ONCE: usize = 16;
+pub const LOOKUPS_AT_ONCE: usize = 16;
 /// What hubs write into a mandatory field when they do not have its value.
 const PLACEHOLDERS: [&str; 3] = ["NOTPROVIDED", "NONREF", "UNKNOWN"];
 
@@ -80,16 +80,13 @@ impl Gateway {
         }
         let others = stream::iter(others).map(|id| self.try_candidate(claim, id));
         let others: Vec<_> = others.buffer_unordered(LOOKUPS_AT_ONCE).collect().await;
-        let (mut matches, mut refusal) = (Vec::new(), unknown_payment());
+        let mut matches = Vec::new();
         for result in [first].into_iter().chain(others) {
-            match final_refusal(result)? {
-                Ok(matched) => matches.push(matched),
-                Err(problem) if problem.class == Class::NotFound => {}
-                Err(problem) => refusal = problem,
-            }
+            matches.extend(unless_refused(result)?);
         }
         match matches.len() {
-            0 | 1 => matches.pop().ok_or(refusal.into()),
+            // If none fits, the right one may still be on its way, under an ID of its own.
+            0 | 1 => matches.pop().ok_or_else(|| unknown_payment().into()),
             _ => Err(ambiguous("several banks have used this TxId").into()),
         }
     }
@@ -352,17 +349,12 @@ impl Claim<'_> {
     }
 }
 
-/// Tells a message that matches no payment from a ledger or a relay that gave no answer.
-pub fn final_refusal(
-    result: Result<Matched, Failure>,
-) -> Result<Result<Matched, Problem>, Failure> {
+/// Gives `None` if the message matches no payment, and an error if the ledger or the relays gave no answer.
+pub fn unless_refused(result: Result<Matched, Failure>) -> Result<Option<Matched>, Failure> {
+    let is_final = |class| matches!(class, Class::Invalid | Class::Forbidden | Class::NotFound);
     match result {
-        Err(Failure::Refused(it))
-            if matches!(it.class, Class::Invalid | Class::Forbidden | Class::NotFound) =>
-        {
-            Ok(Err(it))
-        }
-        other => other.map(Ok),
+        Err(Failure::Refused(problem)) if is_final(problem.class) => Ok(None),
+        other => other.map(Some),
     }
 }
 
@@ -376,8 +368,8 @@ pub fn wrong_original(message: impl Into<String>) -> Problem {
 
 fn differs(what: &str) -> Problem {
     wrong_original(format!(
-        "the payment with this ID has another {what}, so the message is not about it. An ID is used \
-         only once, and a second pacs.008 with it can never settle"
+        "the payment with this ID has another {what}. It may have settled, so ask about it with only \
+         its ID before you pay again"
     ))
 }
 

@@ -6,8 +6,8 @@ use model::{
 use service::{PaymentHistory, StepKind, StepResult};
 
 use super::{Written, Xml, clearing_reference};
-use crate::Currency;
 use crate::read::Labels;
+use crate::{Currency, ids};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Status {
@@ -32,10 +32,6 @@ impl Status {
             StepOutcome::Voided => Self::Voided(code),
             StepOutcome::Expired => Self::Expired,
         }
-    }
-
-    pub fn of_post(posted: Amount, held: Amount) -> Self {
-        if posted == held { Self::Settled } else { Self::PartOf(held) }
     }
 
     pub fn code(self) -> &'static str {
@@ -103,8 +99,13 @@ impl Report {
         };
         let code = history.steps.iter().find_map(void).unwrap_or_default();
         let mut report = Self::of_step(history.terms.payment.id, history.state(), code);
-        if report.status == Status::Settled {
-            report.status = Status::of_post(report.amount, history.steps[0].1.amount);
+        // A hold without a pacs.008 may be meant to be posted in part.
+        let (held, reference) = (history.steps[0].1.amount, &history.terms.payment.reference);
+        if report.status == Status::Settled
+            && report.amount != held
+            && ids::key_in(reference).is_some()
+        {
+            report.status = Status::PartOf(held);
         }
         report
     }
