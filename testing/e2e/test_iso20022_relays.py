@@ -1,6 +1,11 @@
 """The ISO 20022 relays lose no message, and no gateway takes a relay's silence for an answer."""
 
+import contextlib
+import functools
+import http.client
 import json
+import sqlite3
+import ssl
 import time
 import uuid
 from typing import Any
@@ -34,6 +39,10 @@ def await_copies(house: House, relay: str) -> None:
     until(is_up_to_date)
 
 
+def has_all(house: House, relay: str, texts: dict[str, bytes]) -> bool:
+    return all(house.relay(relay, 8, "GET", f"/v1/messages/7/{it}") == (200, texts[it]) for it in texts)
+
+
 def test_nothing_is_voided_dropped_or_left_unlabelled_for_want_of_a_message(house: House) -> None:
     payer, payee, lab = house.payer, house.payee, house.lab
     paid, waiting, without, refused = Payment(), Payment(), Payment(), Payment()
@@ -47,14 +56,10 @@ def test_nothing_is_voided_dropped_or_left_unlabelled_for_want_of_a_message(hous
     # New gateways remember no message, and reach no relay.
     lab.run("kill", "relays")
     house.reconfigure(timeout_seconds=600)
-    for bank, *request in [
-        (payee, "GET", "/iso/inbox"),
-        (payee, "GET", "/iso/statements/34"),
-        (payee, "GET", "/readyz"),
-        (payee, "POST", "/iso/messages", waiting.message("pacs.002")),
-        (payer, "POST", "/iso/messages", refused.message("pacs.008")),
-    ]:
-        assert refusal(bank, *request) == (503, "no_relay"), request[:2]
+    for path in ("/iso/inbox", "/iso/statements/34", "/readyz"):
+        assert refusal(payee, "GET", path) == (503, "no_relay"), path
+    for bank, message in ((payee, waiting.message("pacs.002")), (payer, refused.message("pacs.008"))):
+        assert refusal(bank, "POST", "/iso/messages", message) == (503, "no_relay")
     assert payer.send(paid.message("pacs.008")) == "ACSC"
 
     lab.run("start", "relays")
@@ -111,4 +116,57 @@ def test_a_message_is_in_both_sites_or_on_two_disks_and_outlives_any_one(house: 
         assert payee.receive(family, second)["xml"].encode() == second.message(family)
 
     lab.operate("certs", "revoke", "--member", 8)
-    until(lambda: house.relay("a", 8, "GET", path)[0] == 401)
+    assert {house.relay(it, 8, "GET", path)[0] for it in ("a", "b", "b2")} <= {401, 503}
+
+
+def test_damage_and_a_second_text_are_mended_and_only_named_operators_read(house: House) -> None:
+    lab, paid = house.lab, Payment()
+    house.relays["far"] = house.settings["far_relay"]
+    texts = {f"return.{number}": f"<message {number}>".encode().ljust(1400, b".") for number in range(12)}
+
+    # Relay a has taken a text that no other relay has, and the others then take another for the same key.
+    lab.run("kill", "relays")
+    lab.run("start", "relay-a")
+    assert house.relay("a", 7, "PUT", "/v1/messages/return.11?to=8", b"never acknowledged")[0] == 201
+    lab.run("kill", "relay-a")
+    for relay in RELAYS[1:]:
+        lab.run("start", f"relay-{relay}")
+    for key, text in texts.items():
+        assert house.relay("b", 7, "PUT", f"/v1/messages/{key}?to=8", text)[0] == 201
+    lab.run("start", "relay-far")
+    for relay in ("a2", "b2", "far"):
+        until(functools.partial(has_all, house, relay, texts))
+    lab.run("start", "relay-a")
+    until(lambda: has_all(house, "a", texts))
+
+    # One relay gets a flipped bit, and another a page of zeros. Nobody asks for those messages.
+    for relay, damage in (("a2", b"<massage 5>"), ("b2", bytes(4096))):
+        lab.run("kill", f"relay-{relay}")
+        file = lab.folder / f"iso20022/relay-{relay}/messages.sqlite"
+        with contextlib.closing(sqlite3.connect(file)) as database:
+            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        place = file.read_bytes().index(b"<message 5>")
+        with file.open("r+b") as disk:
+            disk.seek(place // 4096 * 4096 if len(damage) == 4096 else place)
+            disk.write(damage)
+        lab.run("start", f"relay-{relay}")
+        await_copies(house, relay)
+        assert has_all(house, relay, texts), relay
+    until(lambda: not file.exists())
+
+    # The backup takes nothing from members. If both sites lose their disks, it still has every message.
+    assert house.relay("far", 7, "PUT", "/v1/messages/key?to=8", b"")[0] == 403
+    house.settle(paid)
+    await_copies(house, "far")
+    lab.run("wipe", "relays-a")
+    lab.run("wipe", "relays-b")
+    path = f"/v1/messages/7/{digest(paid.message('pacs.008'), 27)}"
+    assert house.relay("far", None, "GET", path) == (200, paid.message("pacs.008"))
+    until(lambda: "operator=operator" in (lab.folder / "logs/relay-far.log").read_text())
+
+    lab.operate("certs", "issue", "--operator", "watcher", "--role", "viewer")
+    tls = ssl.create_default_context(cafile=lab.files()[0])
+    tls.load_cert_chain(lab.folder / "operator/watcher.pem", lab.folder / "operator/watcher.key")
+    connection = http.client.HTTPSConnection(house.relays["far"], context=tls)
+    connection.request("GET", path)
+    assert connection.getresponse().status == 403

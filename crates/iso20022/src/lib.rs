@@ -6,8 +6,8 @@
 //! payee's gateway fetches the message, and posts the hold only if the two agree.
 //!
 //! Invariant: only the ledger decides whether money moves. A gateway keeps nothing that it cannot fetch
-//! again, and a relay is trusted with no payment's content. Losing either can therefore reject a payment,
-//! but never repeat or change one.
+//! again, and a relay is trusted with no payment's content. Losing either can therefore delay a payment until
+//! it expires, but never repeat or change one.
 
 mod currency;
 mod directory;
@@ -23,7 +23,7 @@ pub use currency::Currency;
 pub use directory::Directory;
 pub use gateway::{GatewayOptions, HubTls, run_gateway};
 pub use ids::reference_prefix;
-pub use relay::{RelayOptions, run_relay};
+pub use relay::{REVOCATION_LEASE, RelayOptions, run_relay};
 
 /// The longest message that a gateway or a relay takes.
 const MESSAGE_BYTES_MAX: usize = 64 * 1024;

@@ -1,4 +1,4 @@
-//! A lab's ISO 20022 relays and gateways: two relays in each site, and two gateways for each of a few members.
+//! A lab's ISO 20022 relays and gateways: two relays in each site, a far one as their backup, and two gateways for each of a few members.
 //!
 //! They call the nodes and each other directly, as clients do, so no cut or delay of a link affects them.
 
@@ -29,6 +29,7 @@ const FOLDER: &str = "iso20022";
 const SITES: [Site; 2] = [Site::A, Site::B];
 /// The names of the relays, in the order of [`Iso20022::sites_relays`].
 const RELAYS: [&str; 4] = ["relay-a", "relay-b", "relay-a2", "relay-b2"];
+const FAR_RELAY: &str = "relay-far";
 /// The place of a site's second relay among its addresses, beyond those of the gateways.
 const SECOND_RELAYS_PLACE: u8 = 100;
 const MEMBERS_WITH_GATEWAYS: usize = 4;
@@ -48,9 +49,10 @@ pub struct Iso20022 {
     pub reject_account: String,
     /// In sites a and b.
     pub relays: [SocketAddr; 2],
-    /// Likewise. A lab that release 9 made has none.
+    /// Likewise. A lab that release 9 made has none, and no far relay.
     #[serde(default)]
     pub second_relays: Vec<SocketAddr>,
+    pub far_relay: Option<SocketAddr>,
     /// The first of each member's prefers site a, and the second site b.
     pub gateways: BTreeMap<MemberId, [SocketAddr; 2]>,
 }
@@ -112,8 +114,11 @@ impl Iso20022 {
         let relays = &self.sites_relays();
         let words = |text: String| Vec::from_iter(text.split(' ').map(str::to_owned));
         let mut services = Vec::new();
-        for (name, &address) in RELAYS.into_iter().zip(relays) {
-            let mut arguments = words(format!("relay --as {VIEWER} --dir {FOLDER}/{name}"));
+        let far = self.far_relay.iter().map(|address| (FAR_RELAY, address));
+        for (name, &address) in RELAYS.into_iter().zip(relays).chain(far) {
+            let mut arguments =
+                words(format!("relay --as {VIEWER} --dir {FOLDER}/{name} --reader operator"));
+            arguments.extend((name == FAR_RELAY).then(|| "--backup".into()));
             let peers = relays.iter().filter(|&&peer| peer != address);
             arguments.extend(peers.map(|peer| format!("--peer={peer}")));
             services.push(Service { name: name.into(), address, arguments });
@@ -186,6 +191,7 @@ impl Lab {
             reject_account: reject_account.to_string(),
             relays: SITES.map(|site| ports.iso20022(site, 0)),
             second_relays: SITES.map(|site| ports.iso20022(site, SECOND_RELAYS_PLACE)).into(),
+            far_relay: Some(ports.iso20022(Site::Witness, SECOND_RELAYS_PLACE)),
             gateways: members
                 .map(|(&member, place)| (member, SITES.map(|site| ports.iso20022(site, place))))
                 .collect(),
@@ -276,7 +282,13 @@ impl Lab {
         if !cluster.has_issued_to(&Identity::Operator(viewer)) {
             cluster.issue_to_operator(viewer, vec![Role::Viewer].into(), None)?;
         }
-        for host in self.iso20022()?.sites_relays().iter().map(|address| address.ip().to_string()) {
+        let settings = self.iso20022()?;
+        for host in settings
+            .sites_relays()
+            .iter()
+            .chain(&settings.far_relay)
+            .map(|address| address.ip().to_string())
+        {
             if !cluster.files_of_relay(&host)?.cert.exists() {
                 cluster.issue_to_relay(&host, None)?;
             }

@@ -3,34 +3,39 @@
 mod copying;
 mod link;
 mod protocol;
+mod readers;
 mod revocations;
 mod routes;
 mod store;
+mod upkeep;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Result;
-use config::Cluster;
+use config::{Certificate, Cluster};
+use model::OperatorName;
 use service::Caller;
+use tokio::time::{Instant, sleep};
 
-use self::copying::Peer;
+use self::copying::Copier;
 pub(crate) use self::link::{Answer, Lane, Link, STALLED_AFTER};
 pub(crate) use self::protocol::{Envelope, Position, RECALL_PREFIX, is_digest};
+use self::readers::Readers;
+pub use self::revocations::REVOCATION_LEASE;
 use self::revocations::Revocations;
 use self::routes::Relay;
 use self::store::Store;
 use crate::http;
 
 const LISTED_MAX: u16 = 1_000;
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 /// Each has a connection to the database.
 const READING_THREADS_MAX: usize = 16;
 
 pub struct RelayOptions {
-    /// Its operator reads the revocations and the peers' messages, for which a viewer suffices.
+    /// Its operator reads the revocations and the peers' messages. It needs no role but a viewer's, and should
+    /// be the same at all relays.
     pub cluster: Cluster,
     /// The host for which its server certificate was issued.
     pub host: String,
@@ -41,6 +46,10 @@ pub struct RelayOptions {
     pub quota: u64,
     /// The addresses of the other relays.
     pub peers: Vec<String>,
+    /// Whether it takes messages only from its peers, and no change to one that it has.
+    pub is_backup: bool,
+    /// The operators who may read every message.
+    pub readers: Vec<OperatorName>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,34 +70,38 @@ fn unix_seconds() -> i64 {
 
 /// Serves until the process ends. It may be killed at any moment.
 pub fn run_relay(options: RelayOptions) -> Result<Infallible> {
-    let RelayOptions { cluster, host, listen, directory, keep_days, quota, peers } = options;
+    let RelayOptions {
+        cluster,
+        host,
+        listen,
+        directory,
+        keep_days,
+        quota,
+        peers,
+        is_backup,
+        readers,
+    } = options;
     let (tls, as_operator) =
         (cluster.relay_server_tls(&host)?, cluster.api_client_tls(Caller::Operator)?);
+    let operator = Certificate::load(&cluster.credentials(Caller::Operator)?.cert)?.identity;
     let (store, retention) = (Store::open(&directory)?, Retention { days: keep_days });
     crate::runtime().max_blocking_threads(READING_THREADS_MAX).build()?.block_on(async {
-        let follow = |address: &String| {
-            Link::open(address, as_operator.clone())
-                .map(|link| Peer::follow(link, store.clone(), retention))
-        };
-        let peers = peers.iter().map(follow).collect::<Result<_>>()?;
-        tokio::spawn(expire(store.clone(), retention));
+        let links = peers.iter().map(|address| Link::open(address, as_operator.clone()));
+        let copier =
+            Copier::start(store.clone(), links.collect::<Result<_>>()?, retention, !is_backup);
+        tokio::spawn(upkeep::scrub_for_ever(store.clone(), copier.clone(), retention));
+        tokio::spawn(upkeep::erase_for_ever(store.clone(), retention));
         let revocations = Revocations::follow(cluster).await;
         let listener = http::listen(listen).await?;
         tracing::info!(event = "listening", "the relay listens at {}", listener.local_addr()?);
-        http::serve(
-            listener,
-            Some(tls),
-            routes::routes(Relay::new(store, revocations, peers, quota).into()),
-        )
-        .await
+        let (readers, quota) = (Readers::new(operator, readers), (!is_backup).then_some(quota));
+        let relay = Relay::new(store, copier, revocations, readers, quota);
+        http::serve(listener, Some(tls), routes::routes(relay.into())).await
     })
 }
 
-async fn expire(store: Store, retention: Retention) {
-    loop {
-        if let Err(error) = store.expire(retention.oldest_kept()).await {
-            tracing::warn!("cannot erase old messages: {error:#}");
-        }
-        tokio::time::sleep(EXPIRY_INTERVAL).await;
-    }
+/// Paces a pass over all messages, after one step of it. An urgent pass takes half of the time, and a routine
+/// one a twentieth, so that payments keep most of the disk.
+async fn rest_after(began: Instant, is_urgent: bool) {
+    sleep(began.elapsed() * if is_urgent { 1 } else { 19 }).await;
 }

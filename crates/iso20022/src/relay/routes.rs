@@ -8,16 +8,18 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
-use config::Certificate;
+use bytes::Bytes;
+use config::{Certificate, Identity};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use service::Caller;
 use wire::{Class, Problem, text};
 
-use super::copying::Peer;
+use super::copying::Copier;
 use super::protocol::{CATCHING_UP, Envelope, Listing, Position};
+use super::readers::Readers;
 use super::revocations::Revocations;
-use super::store::{Put, Store};
+use super::store::{Lookup, Put, Source, Store};
 use super::{LISTED_MAX, unix_seconds};
 use crate::http::{Failure, Segments, message_in, query_of, retry};
 use crate::shares::Shares;
@@ -32,19 +34,27 @@ const WRITES_PER_HOLDER_MAX: usize = 1_024;
 const READS_PER_HOLDER_MAX: usize = 4;
 
 pub struct Relay {
-    store: Store,
+    store: Arc<Store>,
+    copier: Arc<Copier>,
     revocations: Revocations,
-    peers: Vec<Arc<Peer>>,
-    quota: u64,
+    readers: Readers,
+    /// A backup has none, because it takes no message from a member.
+    quota: Option<u64>,
     writes: Shares,
     reads: Shares,
 }
 
 impl Relay {
-    pub fn new(store: Store, revocations: Revocations, peers: Vec<Arc<Peer>>, quota: u64) -> Self {
+    pub fn new(
+        store: Arc<Store>,
+        copier: Arc<Copier>,
+        revocations: Revocations,
+        readers: Readers,
+        quota: Option<u64>,
+    ) -> Self {
         let (writes, reads) =
             (Shares::new(WRITES_PER_HOLDER_MAX), Shares::new(READS_PER_HOLDER_MAX));
-        Self { store, revocations, peers, quota, writes, reads }
+        Self { store, copier, revocations, readers, quota, writes, reads }
     }
 }
 
@@ -107,6 +117,13 @@ async fn store(
     request: Request,
 ) -> Result<StatusCode, Failure> {
     let sender = caller.member().ok_or_else(|| forbidden("a member"))?;
+    let quota = relay.quota.ok_or_else(|| {
+        Problem::new(
+            Class::Forbidden,
+            "forbidden",
+            "this relay is a backup, and only copies from others",
+        )
+    })?;
     let to = text::member(&query_of::<To>(request.uri())?.to)?;
     let is_plain = key.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
     if !is_plain || key.len() > KEY_LEN_MAX {
@@ -115,14 +132,17 @@ async fn store(
         return Err(Problem::invalid("invalid_key", message).into());
     }
     let body = message_in(request.into_body()).await?;
-    let envelope = Envelope { sender, key, to, stored_at: unix_seconds() };
-    match relay.store.put(envelope, body, relay.quota).await.map_err(unavailable)? {
+    let envelope = Envelope { sender, key, to, stored_at: unix_seconds(), digest: None };
+    match relay.store.put(envelope, body, Source::Sender { quota }).await.map_err(unavailable)? {
         Put::Stored => Ok(StatusCode::CREATED),
         Put::Repeated => Ok(StatusCode::OK),
         Put::Conflict => Err(Problem::conflict().into()),
+        Put::Full => {
+            Err(retry("disk_full", "only the reserve of this relay's disk is left").into())
+        }
         Put::OverQuota => {
             let message =
-                format!("your messages fill your quota of {} bytes; ask the operator", relay.quota);
+                format!("your messages fill your quota of {quota} bytes; ask the operator");
             Err(Problem::new(Class::RateLimited, "quota_exceeded", message).into())
         }
     }
@@ -132,14 +152,18 @@ async fn store(
 async fn fetch(
     State(relay): State<Arc<Relay>>,
     Extension(caller): Extension<Caller>,
+    Extension(certificate): Extension<Certificate>,
     Segments((sender, key)): Segments<(String, String)>,
-) -> Result<Vec<u8>, Failure> {
+) -> Result<Bytes, Failure> {
     let sender = text::member(&sender)?;
-    // Until then, this relay's disk may be empty or old.
-    let has_caught_up = Peer::have_been_copied(&relay.peers);
+    if let Identity::Operator(name) = certificate.identity {
+        relay.readers.admit(name, sender, &key)?;
+    }
+    // It is asked before the message is looked for, or a copy that arrived in between would be denied.
+    let had_caught_up = relay.copier.has_caught_up();
     match relay.store.get(sender, key).await.map_err(unavailable)? {
-        Some((to, body)) if caller.acts_for(sender) || caller.acts_for(to) => Ok(body),
-        _ if !has_caught_up => {
+        Lookup::Found(to, body) if caller.acts_for(sender) || caller.acts_for(to) => Ok(body),
+        lookup if lookup == Lookup::Damaged || !had_caught_up || !relay.copier.has_caught_up() => {
             Err(retry(CATCHING_UP, "this relay may not have copied the message yet; ask another")
                 .into())
         }
@@ -182,11 +206,15 @@ async fn status(
 ) -> Result<Json<Value>, Failure> {
     let mut used = relay.store.usage().await.map_err(unavailable)?;
     used.retain(|&member, _| caller.acts_for(member));
-    let peers = Vec::from_iter(relay.peers.iter().map(|peer| {
-        let behind_ms = peer.behind_by().map(|time| time.as_millis() as u64);
+    let peers = Vec::from_iter(relay.copier.peers.iter().map(|peer| {
+        let behind_ms = relay.copier.behind(peer).map(|time| time.as_millis() as u64);
         json!({ "address": *peer.link.address, "up": peer.link.is_up(), "behind_ms": behind_ms })
     }));
-    Ok(Json(json!({ "peers": peers, "quota_bytes": relay.quota, "used_bytes": used })))
+    let takes_messages = relay.quota.is_some() && relay.store.takes_messages().await;
+    Ok(Json(json!({
+        "peers": peers, "quota_bytes": relay.quota.unwrap_or(0), "used_bytes": used,
+        "takes_messages": takes_messages, "damaged": relay.store.is_damaged(),
+    })))
 }
 
 fn forbidden(whose: &str) -> Problem {

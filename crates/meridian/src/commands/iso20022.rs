@@ -8,7 +8,7 @@ use clap::builder::{FalseyValueParser, PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use config::{Certificate, Site, Size};
 use iso20022::{Currency, GatewayOptions, HubTls, RelayOptions};
-use ledger::{AccountId, HoldSeconds, MemberId};
+use ledger::{AccountId, HoldSeconds, MemberId, OperatorName};
 use service::Caller;
 use wire::text;
 
@@ -113,6 +113,12 @@ struct Relay {
     /// Another relay, from which it copies the messages that it has missed. Name each [default port: 7501]
     #[arg(long = "peer", value_name = "HOST[:PORT]")]
     peers: Vec<String>,
+    /// Be the backup, far from both sites: take messages only from --peer, and no change to one
+    #[arg(long, requires = "peers")]
+    backup: bool,
+    /// An operator who may read every message, with its names and IBANs. Each read is logged
+    #[arg(long = "reader", value_name = "OPERATOR")]
+    readers: Vec<OperatorName>,
     /// How long a message is kept
     #[arg(long, value_name = "N", default_value_t = 90, value_parser = value_parser!(u16).range(1..))]
     keep_days: u16,
@@ -192,7 +198,7 @@ fn gateway(args: Gateway) -> Result<GatewayOptions> {
 }
 
 fn relay(
-    Relay { cluster, dir, listen, host, peers, keep_days, quota }: Relay,
+    Relay { cluster, dir, listen, host, peers, backup, readers, keep_days, quota }: Relay,
 ) -> Result<RelayOptions> {
     let (cluster, host) = (cluster.load()?, host.unwrap_or_else(|| listen.ip().to_string()));
     let cert = cluster.files_of_relay(&host)?.cert;
@@ -201,7 +207,17 @@ fn relay(
         "there is no {}; make it with `meridian certs issue --relay HOST`, and give that HOST as --host",
         cert.display()
     );
-    Ok(RelayOptions { cluster, host, listen, directory: dir, keep_days, quota: quota.0, peers })
+    Ok(RelayOptions {
+        cluster,
+        host,
+        listen,
+        directory: dir,
+        keep_days,
+        quota: quota.0,
+        peers,
+        is_backup: backup,
+        readers,
+    })
 }
 
 #[cfg(not(feature = "lab"))]

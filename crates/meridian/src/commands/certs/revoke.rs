@@ -131,6 +131,10 @@ pub fn revoke(
     for Certificate { identity, serial, .. } in &kept {
         check_is_valid(&outcome.policy, identity, *serial)?;
     }
+    // A relay may serve the key until its lease ends.
+    if outcome.has_succeeded && !own.roots_of_relays().is_ok_and(|relays| relays.is_empty()) {
+        std::thread::sleep(iso20022::REVOCATION_LEASE);
+    }
     let text = format!("Revoked {}.{notes}\n{}", revoked.join(", "), outcome.text);
     Ok(Report::new(&outcome.json, text).answer(outcome.has_succeeded))
 }
