@@ -67,6 +67,11 @@ impl Revocations {
             let answers = client::policies(&only, None).await.map_err(|it| it.to_string());
             let mut news = self.news();
             match answers.and_then(|mut all| all.remove(0).1.map_err(|it| it.to_string())) {
+                // Revocations are now made in its successor, so its word is no news.
+                Ok(answer) if answer.standing.has_ended() => {
+                    news.last_failure =
+                        "the ledger has moved, so this relay needs the new cluster file".into();
+                }
                 Ok(answer) => {
                     news.policy.merge(answer.policy);
                     news.asked_at = news.asked_at.max(Some(asked_at));
