@@ -41,6 +41,25 @@ pub fn has_quorum_stopped(cluster: &ClusterView, group: GroupId, newest: &Replic
     newest.voters.is_quorum_of_either(newest.voters.all() - whole_replicas(cluster, group))
 }
 
+/// Whether these nodes may have committed an entry of which no other node knows, given the `newest` log that is left.
+///
+/// A quorum of its voters may have. So may the witness and two replicas of an heir, although that site has no votes
+/// in this log: it may have taken over since, and the former holder would not have been told.
+pub fn may_have_committed(
+    cluster: &ClusterView,
+    group: GroupId,
+    newest: &ReplicaStatus,
+    nodes: NodeSet,
+) -> bool {
+    let group_config = cluster.group_config(group);
+    let may_have_taken_over = |site| (group_config.site(site) & nodes).len() >= 2;
+    newest.voters.is_quorum_of_either(nodes)
+        || newest.may_have_heir
+            && nodes.has(group_config.witness)
+            && Site::BOTH.into_iter().any(may_have_taken_over)
+            && cluster.tuning().keeps(Rule::HeirMayHaveServed)
+}
+
 /// The learners that are down, and may have the last copies of what a stopped quorum has committed. Those of
 /// a site that has no votes are not among them: see `restart_recovery::silent_site`.
 pub fn absent_learners(cluster: &ClusterView, group: GroupId, newest: &ReplicaStatus) -> NodeSet {
@@ -78,7 +97,7 @@ pub fn site_without_record(
     let may_have_forgotten = |&site: &Site| {
         let restarted = group_config.site(site) - rejoined;
         restarted.len() >= 2
-            && newest.voters.is_quorum_of_either(restarted.with(group_config.witness))
+            && may_have_committed(cluster, group, newest, restarted.with(group_config.witness))
     };
     Site::BOTH.into_iter().filter(|_| is_record_lost).find(may_have_forgotten)
 }
