@@ -1,6 +1,6 @@
 # operations-1171: `recover` trusted a witness that the survivors showed to be old
 
-**Status:** Fixed where a survivor shows it. Otherwise it is [the limit on disks that go back](../../docs/recovery.md).
+**Status:** Fixed. What is left below was [closed later](replication-2032-rolled-back-disks-paid-twice.md), by distrusting a witness that has restarted.
 
 **Found by:** A model's [reading of the handover](../reports/1170-a-check-of-the-handover.md), and then real processes.
 

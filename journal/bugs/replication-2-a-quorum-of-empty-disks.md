@@ -1,6 +1,6 @@
 # replication-2: The ledger resumed as `normal` although a quorum of its disks was plainly empty
 
-**Status:** Fixed for disks that are empty or seen to be old. Also fixed if a follower of a feed or a standby has seen the loss. For the rest, which is fault A, [no fix is possible](#why-old-disks-can-pass).
+**Status:** Fixed for disks that are empty or seen to be old. Also fixed if [the mark](../decisions/2031-a-mark-outside-the-disks.md), a follower of a feed or a standby shows the loss. For the rest, which is fault A, [no fix is possible](#why-old-disks-can-pass).
 
 **Found by:** The reviewing models of `eb8aab4`.
 
@@ -40,7 +40,7 @@ see [replication-7](replication-7-a-partition-went-on-beside-a-waiting-one.md). 
 2. The same, and a transfer then settles. The power fails again, and every machine starts on a copy of its disk from T.
 
 Let both last starts be at the same time. Every node then has the same disk, clock and packets in both, so it does the same. In the first the ledger must resume with no operator, so in the second it resumes without the transfer.
-Any further record that a node kept would be one more disk that can go back. `a_ledger_whose_every_disk_has_gone_back_does_not_resume_without_a_transfer` runs both on real processes, and is expected to fail.
+Any further record that a node kept would be one more disk that can go back. `a_ledger_whose_disks_and_mark_have_gone_back_does_not_resume_without_a_transfer` runs both on real processes, and is expected to fail.
 
 ## Evidence from outside
 That argument holds only while no client says what it has seen. A member's feed cursor or a standby now proves the loss, and the ledger stops: see [decision 1080](../decisions/1080-a-feed-cursor-proves-a-loss.md).

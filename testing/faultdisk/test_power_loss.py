@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import subprocess
 
 import pytest
@@ -68,7 +69,13 @@ def test_the_same_run_catches_a_log_that_is_not_fsynced(lab):
     for disk in lab.disks.values():
         for slot, path in enumerate(["/log/*.wal", "/log/node-state"], start=1):
             disk.inject("fsync", path, IGNORE, count=2**30, slot=slot)
+    # The mark would show the loss and keep the ledger waiting, so these processes raise another one.
+    stores = (lab.dir / "mark.json").read_text()
+    shutil.copytree(lab.dir / "mark", lab.dir / "other-mark")
+    (lab.dir / "mark.json").write_text(stores.replace('"folder": "mark"', '"folder": "other-mark"'))
     lab.each("start", ALL)
+    lab.wait_until_whole()
+    (lab.dir / "mark.json").write_text(stores)
     with pytest.raises(BrokenPromise):
         cut_the_power_under_load(lab, 1)
 

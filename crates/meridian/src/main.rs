@@ -12,6 +12,7 @@ mod decided_in;
 #[cfg(test)]
 mod documents;
 mod help;
+mod installed_settings;
 mod labs;
 mod memory;
 mod policy;

@@ -209,6 +209,36 @@ fn each_machine_has_only_the_keys_that_it_needs() {
 }
 
 #[test]
+fn a_later_install_keeps_what_was_set_on_the_machine_and_names_what_it_changes() {
+    let admin = AdminHost::init();
+    let read = |file: &str| fs::read_to_string(admin.path(file)).unwrap();
+    let settings = |file: &str| serde_json::from_str::<serde_json::Value>(&read(file)).unwrap();
+    let set = |file: &str, field: &str, value: serde_json::Value| {
+        let mut settings = settings(file);
+        settings[field] = value;
+        fs::write(admin.path(file), settings.to_string()).unwrap();
+    };
+    let mark = r#"{"stores": [{"name": "third", "folder": "/mnt/third"}]}"#;
+    fs::write(admin.path("prod/mark.json"), mark).unwrap();
+    assert_eq!(admin.run("pack").0, 0);
+    assert_eq!(admin.run("install prod/bundles/a1.tar --root a1 --listen 0.0.0.0").0, 0);
+
+    let installed = "a1/etc/meridian/cluster.json";
+    let followers = serde_json::json!({ settings(installed)["id"].as_str().unwrap(): [8] });
+    set(installed, "awaited_followers", followers.clone());
+    set(installed, "filter_memory_mib", 100.into());
+    set("prod/cluster.json", "filter_memory_mib", 200.into());
+    assert_eq!((admin.run("certs rotate --node a1").0, admin.run("pack").0), (0, 0));
+    let (status, report) = admin.run("install prod/bundles/a1.tar --root a1");
+
+    assert_eq!((status, &settings(installed)["awaited_followers"]), (0, &followers));
+    assert_eq!(settings(installed)["filter_memory_mib"], 200);
+    assert!(report["remarks"].to_string().contains("from 100 to 200"), "{report}");
+    assert!(read("a1/etc/meridian/node.env").contains("--listen 0.0.0.0"));
+    assert_eq!(read("a1/etc/meridian/mark.json"), mark);
+}
+
+#[test]
 fn data_that_an_interrupted_pack_has_left_goes_into_no_later_keys_bundle() {
     let admin = AdminHost::init();
     let file = |node: &str, name: &str| admin.path(&format!("prod/nodes/{node}/{name}"));

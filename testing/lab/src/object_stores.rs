@@ -4,6 +4,7 @@
 //! object-stores/a           a link, which the nodes use; it leads nowhere while the store is stopped
 //! object-stores/a.objects/  the objects
 //! object-stores/a.delay     its length is the time that opening an object takes, in ms: see `disk.c`
+//! mark/                     a third store, which every lab has, and which keeps only the mark
 //! ```
 
 use std::collections::BTreeSet;
@@ -14,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use config::{History, ObjectStore, Site, Size, StorePlace};
+use config::{Cluster, History, ObjectStore, Site, Size, StorePlace};
 
 use crate::{Lab, Target, disks};
 
@@ -78,6 +79,21 @@ impl Lab {
         };
         let stores = SITES.into_iter().map(store).collect::<Result<_>>()?;
         Ok(History { keep_local, stores, accept_one_location: false })
+    }
+
+    /// Gives the lab a folder for its mark, unless it has a list of such stores. A lab of an earlier release has none.
+    pub(crate) fn make_store_for_mark(&self, cluster: &Cluster) -> Result<()> {
+        if !cluster.mark_file().exists() {
+            let folder = cluster.directory().join("mark");
+            fs::create_dir_all(&folder)?;
+            let place = StorePlace::Folder(folder);
+            cluster.save_mark_stores(vec![ObjectStore {
+                name: "mark".into(),
+                site: None,
+                place,
+            }])?;
+        }
+        Ok(())
     }
 
     fn store_link(&self, site: Site) -> PathBuf {

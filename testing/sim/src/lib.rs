@@ -35,6 +35,7 @@ mod lifecycle;
 mod machine;
 mod machine_changes;
 mod maintenance;
+mod mark;
 mod network;
 mod nodes;
 mod object_stores;

@@ -63,6 +63,8 @@ pub struct Process {
     /// for another at once. This detects a busy loop.
     pub idle_iterations: u32,
     pub up_to_date: UpToDateTimer,
+    /// The attempt to raise the mark that the store has yet to answer.
+    pub mark_attempt: Option<Option<replication::Mark>>,
 }
 
 impl Machine {
@@ -158,6 +160,7 @@ impl Process {
             calls: BTreeMap::new(),
             idle_iterations: 0,
             up_to_date: UpToDateTimer::default(),
+            mark_attempt: None,
         }
     }
 }

@@ -29,6 +29,8 @@ pub enum Purpose {
     Hosts,
     /// When operators vouch for disks in a random run, and for which.
     Vouches,
+    /// Whether a random run has a true mark.
+    Mark,
     /// How long a script or the random faults wait between two steps.
     Waits,
     /// The accounts, and the mix of requests.

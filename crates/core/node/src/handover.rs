@@ -137,6 +137,7 @@ pub(crate) struct View {
     pub holds_lost_commits: bool,
     pub is_loss_proved: bool,
     pub are_all_disks_vouched_for: bool,
+    pub is_first_start: bool,
     pub groups: Vec<GroupView>,
 }
 
@@ -179,6 +180,7 @@ impl View {
             holds_lost_commits: replicator.holds_lost_commits(),
             is_loss_proved: replicator.is_loss_proved(),
             are_all_disks_vouched_for: replicator.are_all_disks_vouched_for(),
+            is_first_start: replicator.is_first_start(),
             groups: topology.groups().map(group).collect(),
         }
     }

@@ -256,6 +256,10 @@ impl ReplicatorProxy {
         self.view.are_all_disks_vouched_for
     }
 
+    pub fn is_first_start(&self) -> bool {
+        self.view.is_first_start
+    }
+
     pub fn is_alive(&self, node: NodeId) -> bool {
         self.view.alive.has(node)
     }

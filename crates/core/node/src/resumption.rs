@@ -1,12 +1,13 @@
-//! Gives evidence from outside the cluster its turn before the ledger resumes after a full stop.
+//! Waits for the standby and for named followers before the ledger resumes after a full stop.
 //!
-//! If every node has restarted, every disk may be an earlier copy, and no node could tell. Only those who were told of
-//! the later transfers can: the followers of feeds, and a standby. So the ledger at first serves feeds alone, whose
-//! cursors may prove a loss (`gateway::queries::feed`), and it waits until a known standby has said how much it has.
-//! One machine cannot speak for the standby, since it may be empty or behind. So the others of its site are awaited too.
+//! If every node has restarted, every disk may be an earlier copy. Replication has compared the logs with the witness and
+//! the mark, if it could. But those who were told of the later transfers may know more: a standby, and the followers of
+//! feeds. So the ledger waits until a known standby has said how much it has. One machine cannot speak for the standby,
+//! since it may be behind, so the others of its site are awaited too. A machine that has no cut says nothing at all.
 //!
-//! Most followers get only a second. Those of the members that any node's configuration names are awaited like the
-//! standby, until each member has sent a cursor from before the stop and every partition has accepted it.
+//! The members that any node's configuration names are awaited in the same way, until each has sent a cursor from before
+//! the stop and every partition has accepted it. Meanwhile the ledger serves feeds alone, whose cursors may prove a
+//! loss (`gateway::queries::feed`).
 //!
 //! Invariant: a node answers other calls only once it has waited for both, or has heard from a node that has. So any
 //! data node that runs on spares the others the wait, and no commit ever waits for the standby.
@@ -16,6 +17,7 @@
 use std::collections::BTreeMap;
 
 use ledger::{ArchiveOffset, Epoch, MemberId, PartitionId};
+use replication::{NodeId, NodeSet};
 use service::{StandbyReport, StandbyStop, Status};
 
 use crate::message::Resumed;
@@ -61,7 +63,9 @@ pub(crate) struct Resumption {
     ready_since: Option<Time>,
     /// The members whose followers are awaited, whether each has been heard, and when the last one was.
     has_followed: BTreeMap<MemberId, bool>,
-    follower_heard_at: Time,
+    follower_heard_at: Option<Time>,
+    /// The nodes that have said whose followers they await.
+    has_spoken: NodeSet,
     /// For each partition, the greatest end of its archive on any node, and on any machine of the standby.
     ends: Vec<ArchiveOffset>,
     standby_ends: Vec<ArchiveOffset>,
@@ -71,8 +75,22 @@ pub(crate) struct Resumption {
     has_reported: BTreeMap<String, bool>,
     /// The first machine of the standby that has met another history.
     first_to_stop: Option<String>,
+    facts: Facts,
+}
+
+/// What the rest of the node knows that bears on the wait.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Facts {
+    /// Whether every partition has a leader.
+    pub is_led: bool,
+    /// Whether this node leads one, and has executed its whole log, so that feeds can be served.
+    pub is_ready: bool,
+    /// The running nodes that have replicas.
+    pub running: NodeSet,
     /// Whether operators have said that the disks are the newest. That stands in for a standby or a follower that is silent.
-    is_vouched_for: bool,
+    pub is_vouched_for: bool,
+    /// Whether this ledger has just been restored, recovered or migrated, so that no follower can have a cursor of it.
+    pub has_given_no_cursor: bool,
 }
 
 impl Resumption {
@@ -83,14 +101,15 @@ impl Resumption {
             has_resumed: false,
             ready_since: None,
             has_followed: config.awaited_followers.iter().map(|&member| (member, false)).collect(),
-            follower_heard_at: Time::ZERO,
+            follower_heard_at: None,
+            has_spoken: NodeSet::EMPTY,
             ends: vec![ArchiveOffset(0); partitions],
             standby_ends: vec![ArchiveOffset(0); partitions],
             has_standby: false,
             standby_heard_at: None,
             has_reported: BTreeMap::new(),
             first_to_stop: None,
-            is_vouched_for: false,
+            facts: Facts::default(),
         }
     }
 
@@ -116,7 +135,6 @@ impl Resumption {
         mut own: impl Iterator<Item = (PartitionId, Epoch, ArchiveOffset)>,
         now: Time,
     ) -> bool {
-        self.standby_heard_at.get_or_insert(now);
         if !self.has_resumed {
             self.has_reported.insert(report.machine.clone(), true);
             for neighbour in &report.neighbours {
@@ -129,6 +147,7 @@ impl Resumption {
         }
         // A machine without a cut has nothing that the ledger could have lost.
         let Some(position) = &report.position else { return false };
+        self.standby_heard_at.get_or_insert(now);
         let has_passed_with_less =
             |(partition, epoch, end): (PartitionId, Epoch, ArchiveOffset)| {
                 let theirs = position.partitions.get(partition.index());
@@ -146,11 +165,17 @@ impl Resumption {
             || is_awaited
     }
 
+    /// Whether the standby may be given a new cut. An empty machine would otherwise copy the ledger as it is now, and then
+    /// confirm it, while the machines that have the lost transfers are down.
+    pub fn gives_cuts(&self, now: Time) -> bool {
+        self.standby_heard_at.is_some() || self.standby_wait(now).is_none()
+    }
+
     /// The ledger has all that a cursor of this member has passed. The member may have other followers, which are
-    /// further on and come back with this one, so the time for all followers begins anew.
+    /// further on and come back with this one, so those get some time too.
     pub fn hear_follower(&mut self, member: MemberId, now: Time) {
         if let Some(has_followed @ false) = self.has_followed.get_mut(&member) {
-            (*has_followed, self.follower_heard_at) = (true, now);
+            (*has_followed, self.follower_heard_at) = (true, Some(now));
         }
     }
 
@@ -160,11 +185,12 @@ impl Resumption {
     }
 
     /// Takes the word of a peer, or of this node's own replicas.
-    pub fn hear(&mut self, resumed: &Resumed, now: Time) {
+    pub fn hear(&mut self, from: NodeId, resumed: &Resumed, now: Time) {
         match resumed {
             Resumed::Yes => self.has_resumed = true,
             Resumed::NotYet { ends, has_followed } => {
                 for &(partition, reported) in ends {
+                    self.has_spoken = self.has_spoken.with(from);
                     self.raise_end(partition, reported);
                 }
                 for (&member, &has_followed) in has_followed {
@@ -183,20 +209,24 @@ impl Resumption {
         }
     }
 
-    /// `is_ready` says that feeds can be served.
-    pub fn review(&mut self, is_ready: bool, is_vouched_for: bool, now: Time) {
-        self.ready_since = self.ready_since.or(is_ready.then_some(now));
-        self.is_vouched_for = is_vouched_for;
+    pub fn review(&mut self, facts: Facts, now: Time) {
+        self.ready_since = self.ready_since.or(facts.is_ready.then_some(now));
+        let has_given_no_cursor = facts.has_given_no_cursor || self.facts.has_given_no_cursor;
+        self.facts = Facts { has_given_no_cursor, ..facts };
         self.has_resumed |= self.ready_since.is_some() && self.service(now) == Service::Full;
     }
 
     pub fn service(&self, now: Time) -> Service {
-        let is_recent =
-            |since: Time| now < since.max(self.follower_heard_at) + self.await_followers_for;
-        let awaits_followers =
-            !self.await_followers_for.is_zero() && self.ready_since.is_none_or(is_recent);
+        let is_recent = |since: Time| now < since + self.await_followers_for;
+        let awaits_peers = |since| is_recent(since) && !self.has_spoken.covers(self.facts.running);
+        let awaits_followers = !self.await_followers_for.is_zero()
+            && (self.ready_since.is_none_or(awaits_peers)
+                || self.follower_heard_at.is_some_and(is_recent));
+        let has_outsider = self.has_standby || !self.has_followed.is_empty();
         match self.standby_wait(now) {
             _ if self.has_resumed => Service::Full,
+            // The peers hear of this refusal, and their polls then leave it to this module to get an outsider's word.
+            _ if has_outsider && !self.facts.is_led => Service::FeedsOnly,
             _ if self.silent_members().next().is_some() => Service::FeedsOnly,
             Some(StandbyWait::Unheard | StandbyWait::Ahead) => Service::FeedsOnly,
             Some(StandbyWait::BeingHeard) => Service::FeedsFirst,
@@ -210,10 +240,10 @@ impl Resumption {
             || self.standby_ends.iter().zip(&self.ends).any(|(theirs, ours)| theirs > ours);
         match self.standby_heard_at {
             _ if self.has_resumed || !self.has_standby => None,
-            None => (!self.is_vouched_for).then_some(StandbyWait::Unheard),
+            None => (!self.facts.is_vouched_for).then_some(StandbyWait::Unheard),
             Some(_) if is_ahead() => Some(StandbyWait::Ahead),
             Some(at) if now < at + HEAR_STANDBY_FOR => Some(StandbyWait::BeingHeard),
-            Some(_) if self.is_vouched_for => None,
+            Some(_) if self.facts.is_vouched_for => None,
             Some(_) => self.silent_machines().next().map(|_| StandbyWait::Unheard),
         }
     }
@@ -223,7 +253,8 @@ impl Resumption {
     }
 
     fn silent_members(&self) -> impl Iterator<Item = MemberId> {
-        let is_awaited = !self.has_resumed && !self.is_vouched_for;
+        let Facts { is_vouched_for, has_given_no_cursor, .. } = self.facts;
+        let is_awaited = !self.has_resumed && !is_vouched_for && !has_given_no_cursor;
         self.has_followed.iter().filter(move |(_, has)| is_awaited && !**has).map(|(&it, _)| it)
     }
 
@@ -244,7 +275,7 @@ impl Resumption {
         let awaited = match self.standby_wait(now) {
             Some(StandbyWait::Unheard) => {
                 let silent = Vec::from_iter(self.silent_machines()).join(", ");
-                let silent = if silent.is_empty() { "any of its machines" } else { &silent };
+                let silent = if silent.is_empty() { "any of its machines that has a cut" } else { &silent };
                 format!(
                     "the standby to say what it has, because every node has restarted, and has not heard from \
                      {silent}. Start them or repair their link, or {VOUCH}"

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use ledger::PartitionId;
 use replication::{Location, Machine, NodeId, Overview, Topology};
-use service::{CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
+use service::{
+    CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status, Warning,
+};
 
 use crate::clocks::{Clocks, Doubt, ROUND_TRIP_MAX};
 use crate::outbox::Outbox;
@@ -185,7 +187,11 @@ pub(crate) fn status(
         admits_followers: false,
         standby: None,
         holds: Default::default(),
-        warnings: Vec::new(),
+        warnings: overview
+            .mark_fault
+            .map(|fault| Warning::of_mark(&name(me), &fault))
+            .into_iter()
+            .collect(),
         rules: None,
         nodes: nodes.collect(),
         partitions: partitions.collect(),

@@ -50,6 +50,10 @@ pub trait Machines {
     fn probe_lost(&mut self) -> Folders {
         Folders::new()
     }
+    /// Finds [`crate::Operator::restarted`], given the survivors' folders before this run has changed any.
+    fn restarted(&mut self, _folders: &Folders) -> Result<Vec<String>, Self::Error> {
+        Ok(Vec::new())
+    }
     /// Whether the operator knows of a loss that the survivors may not show.
     fn announces_a_loss(&self) -> bool {
         false
@@ -102,6 +106,7 @@ pub fn recover<M: Machines>(
     survivors: &[String],
 ) -> Result<Outcome, Stop<M::Error>> {
     let mut folders = inspect(machines, survivors).map_err(Stop::Failed)?;
+    roster.operator.restarted = machines.restarted(&folders).map_err(Stop::Failed)?;
     check_damaged_plans(&folders).map_err(Stop::Refused)?;
     check_plan_of_witness(&roster, &folders).map_err(Stop::Refused)?;
     let lost = machines.probe_lost();

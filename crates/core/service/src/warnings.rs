@@ -6,10 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Mode, Status};
 
+const MARK: &str = "mark";
+
 #[derive(Clone, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct Warning {
     pub topic: Topic,
-    /// The node or the site that it concerns, or else `standby` or `ledger`.
+    /// The node or the site that it concerns, or else `standby`, `mark` or `ledger`.
     pub about: String,
     /// A sentence for an operator. Its wording may change.
     pub text: String,
@@ -36,6 +38,14 @@ impl Warning {
         Self { topic, about: about.to_owned(), text }
     }
 
+    /// The only warning that does not follow from the other fields of a status.
+    pub fn of_mark(node: &str, fault: &str) -> Self {
+        let text = format!(
+            "{node} cannot raise the mark, so the ledger may need a vouch after a power failure: {fault}"
+        );
+        Self::new(Topic::History, MARK, text)
+    }
+
     /// Adds another node's warnings, except on what is warned of already. Two nodes' figures differ a little.
     pub fn merge(known: &mut Vec<Self>, others: impl IntoIterator<Item = Self>) {
         let is_news =
@@ -58,6 +68,9 @@ impl Status {
         }
         let standby = self.standby.iter().flat_map(|it| it.warnings());
         warnings.extend(standby.map(|text| Warning::new(Topic::Standby, "standby", text)));
+        warnings.extend(
+            self.warnings.drain(..).filter(|it| (it.topic, &*it.about) == (Topic::History, MARK)),
+        );
         self.warnings = warnings;
     }
 

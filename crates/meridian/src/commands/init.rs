@@ -3,7 +3,7 @@
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
-use config::{Cluster, NodePlan, Site};
+use config::{Cluster, NodePlan, ObjectStore, Site, StorePlace};
 use ledger::MemberId;
 use serde_json::json;
 
@@ -19,7 +19,7 @@ A MACHINE is one of:
 
 Example:
   meridian init --dir prod --site-a 10.1.0.1,10.1.0.2,10.1.0.3 --site-b 10.2.0.1,10.2.0.2,10.2.0.3 \\
-      --witness witness.example.com --member 7";
+      --witness witness.example.com --mark /mnt/elsewhere/meridian --member 7";
 
 /// Create a cluster's configuration file, certificates and initial data directories
 ///
@@ -40,6 +40,11 @@ pub struct Args {
     /// Also issue a certificate for this member. The option may be repeated
     #[arg(long = "member", value_name = "N", value_parser = wire::text::member)]
     members: Vec<MemberId>,
+    /// A folder that every data node has mounted at this path, and that is never restored together with their disks. The
+    /// nodes note there how far the ledger has got. Without it, the ledger waits for two operators to vouch after a
+    /// power failure that reaches the witness too
+    #[arg(long, value_name = "DIR")]
+    mark: Option<PathBuf>,
     // It saves two commands for each grave act. It is off because one stolen or dishonest key could then
     // create and move any money. Turn it on for a trial, or if there is only one operator. See
     // journal/decisions/270-approvals-are-lines-of-text.md.
@@ -103,6 +108,10 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     let mut cluster = Cluster::create(&args.dir.join("cluster.json"), partitions, nodes)?;
     cluster.begins_with_two_person = Some(!args.single_operator);
     cluster.save()?;
+    if let Some(folder) = args.mark {
+        let place = StorePlace::Folder(std::path::absolute(folder)?);
+        cluster.save_mark_stores(vec![ObjectStore { name: "mark".into(), site: None, place }])?;
+    }
     server::bootstrap(&cluster)?;
     cluster.issue_members(args.members)?;
     let json = json!({ "cluster": cluster.file, "id": cluster.id, "partitions": partitions, "nodes": cluster.nodes });
@@ -112,10 +121,18 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
 pub fn bundle_steps(cluster: &Cluster, dir: &Path) -> String {
     let machines: String =
         cluster.nodes.iter().map(|node| format!("  {:<8} {}\n", node.name, node.api)).collect();
+    let mark = match cluster.mark_file().exists() {
+        true => String::new(),
+        false => format!(
+            "The cluster has no store for its mark, so two operators must vouch after a power failure that reaches the\n\
+             witness too. To spare them that, first write {}/mark.json as docs/configuration.md says.\n\n",
+            dir.display()
+        ),
+    };
     format!(
         "\
 {machines}
-1. Make an install bundle for each machine:  meridian pack --cluster {}/cluster.json
+{mark}1. Make an install bundle for each machine:  meridian pack --cluster {}/cluster.json
 2. Move each bundle to its machine, and run there:  meridian install NAME.tar && systemctl enable --now meridian
 ",
         dir.display()

@@ -17,6 +17,7 @@ use serde_json::json;
 use tempfile::{NamedTempFile, TempDir};
 
 use crate::bundle::{self, CLUSTER_FILE, Opened};
+use crate::installed_settings;
 use crate::report::Report;
 
 const UNIT: &str = include_str!("../../../../deploy/meridian.service");
@@ -45,7 +46,7 @@ Example:
 ///
 /// The command refuses a bundle that was made for another machine, never replaces data, and does
 /// not start the node. If a later bundle holds a new certificate, the running node picks it up
-/// without a restart.
+/// without a restart. Settings that were made on this machine are kept, unless the bundle has others.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
@@ -74,6 +75,11 @@ pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
     let Opened { cluster, node, .. } = &opened;
     cluster.api_server_tls(node)?;
     check_unused_or_same_node(&opened, &files, &data)?;
+    let listen = listen.or_else(|| installed_settings::listen(&files.join("node.env")));
+    let mut remarks = Vec::new();
+    let cluster_file =
+        installed_settings::cluster_file(&cluster.file, &files.join(CLUSTER_FILE), &mut remarks)?;
+    installed_settings::mark_file(&cluster.mark_file(), &files.join("mark.json"), &mut remarks)?;
     if listen.is_none() {
         [&node.api, &node.peer].into_iter().try_for_each(|address| check_address(node, address))?;
     }
@@ -82,13 +88,14 @@ pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
     let cannot_fill = || format!("cannot fill {}", data.display());
     let unpacked = opened.has_data.then(|| unpack_data(&opened, &data, owner.is_some()));
     let unpacked = unpacked.transpose().with_context(cannot_fill)?;
+    let secrets = bundle::secrets(cluster, node)?;
     for file in bundle::files(cluster, node)? {
-        let source = cluster.directory().join(file);
-        let is_secret = bundle::secrets(cluster, node).any(|it| *it == source);
+        let source = cluster.directory().join(&file);
+        let is_secret = secrets.contains(&source);
         let (mode, owner) = if is_secret { (SECRET, owner) } else { (PUBLIC, None) };
         write_atomically(&files.join(file), &fs::read(source)?, mode, owner)?;
     }
-    write_atomically(&files.join(CLUSTER_FILE), &fs::read(&cluster.file)?, PUBLIC, None)?;
+    write_atomically(&files.join(CLUSTER_FILE), &cluster_file, PUBLIC, None)?;
     write_atomically(&files.join("node.env"), settings(node, listen).as_bytes(), PUBLIC, None)?;
     write_atomically(
         &top.join("etc/systemd/system/meridian.service"),
@@ -104,13 +111,14 @@ pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
     fs::remove_file(&bundle)
         .with_context(|| format!("installed, but cannot delete {}", bundle.display()))?;
 
-    let json = json!({ "node": node.name, "cluster": cluster.id, "files": files, "data": data });
+    let json = json!({ "node": node.name, "cluster": cluster.id, "files": files, "data": data, "remarks": remarks });
     let text = format!(
         "This machine is {} of cluster {}, and its bundle is deleted.\nStart it with: systemctl \
          enable --now meridian",
         node.name, cluster.id
     );
-    Ok(Report::new(&json, text))
+    remarks.push(text);
+    Ok(Report::new(&json, remarks.join("\n")))
 }
 
 fn open(bundle: &Path, unpacking: &Path) -> Result<Opened> {

@@ -23,6 +23,10 @@ Example:
 Exit status: 0 the ledger serves, or your word is saved and waits for a second operator's; 1 two
 operators have vouched, and the ledger still waits; 2 your word is not known to be saved.";
 
+const CAUTION: &str = "\
+Nothing but the operators' word shows that these disks are the newest, so a LOSS of acknowledged transfers cannot be \
+ruled out. The audit log says so too. If you come to doubt a disk, run `meridian recover --announce-loss`.";
+
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// State that machines have their newest disks, so that the ledger resumes without absent nodes
@@ -32,9 +36,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Two operators must each run it. The ledger keeps its ID, and the audit log records both.
 ///
 /// First make sure that no named machine has been restored, reverted or cloned, or has had its
-/// volume changed, since it last was ready. IF ONE HAS, ACKNOWLEDGED TRANSFERS CAN BE LOST WITHOUT A
-/// WARNING. Your word holds only until that machine next starts or freezes. It does not override a
-/// commit that is known to be missing, or an absent site that holds the grant.
+/// volume changed, since it last was ready. IF ONE HAS, ACKNOWLEDGED TRANSFERS CAN BE
+/// LOST. Your word holds only until that machine next starts or freezes. It does not override a
+/// commit that a node or the mark shows to be missing, or an absent site that holds the grant.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
@@ -80,11 +84,13 @@ pub fn run(Args { targets, wait, cluster }: Args) -> Result<Report> {
             lines.join("\n  ")
         ),
     };
+    let text = format!("{text}\n{CAUTION}");
     let is_done = waiting_for.is_none() || !unconfirmed.is_empty();
     let json = json!({
         "operators": vouched.operators,
         "unconfirmed": unconfirmed,
         "serves": waiting_for.is_none(),
+        "caution": CAUTION,
         "waiting_for": waiting_for.unwrap_or_default(),
     });
     Ok(Report::new(&json, text).answer(is_done))

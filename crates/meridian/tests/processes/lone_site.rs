@@ -81,7 +81,7 @@ fn a_recovery_takes_the_transfers_of_a_destroyed_site_from_a_witness_that_has_re
     assert!(!was_settled(&dir, 4));
     await_protection(&dir, "protected", json!(true));
     assert_eq!(ask(&dir, "status")["protection"]["automatic_handover"], false);
-    lab(&dir, &["kill all", "wipe a"]);
+    lab(&dir, &["wipe a"]);
 
     let verdict = "No acknowledged transfer can be lost.";
     assert_eq!(dir.succeed("recover --lost a --dry-run --cluster lab.json")["verdict"], verdict);

@@ -15,6 +15,7 @@ use store::offline;
 
 use crate::backups::ELSEWHERE;
 use crate::harness::{TestDir, https, until};
+use crate::marks::{copy_aside, swap_with_copies};
 use crate::recovery::{
     ask, await_a_wait_for, await_the_usual_voters, balance, contents, lab, pay, rejoin, start_lab,
     was_settled,
@@ -30,7 +31,7 @@ fn on_each(dir: &TestDir, action: &str, nodes: &[&str]) {
     nodes.iter().for_each(|node| lab(dir, &[&format!("{action} {node}")]));
 }
 
-/// Leaves every node stopped. Only a3 has the invoice, because the other disks have been put back.
+/// Leaves every node stopped. Only a3 has the invoice, because the other disks have been put back, and so has the mark.
 fn lose_an_invoice_on_all_disks_but_one() -> TestDir {
     let dir = start_lab(2);
     let data = |node| dir.cluster().node(node).unwrap().data.clone();
@@ -43,6 +44,7 @@ fn lose_an_invoice_on_all_disks_but_one() -> TestDir {
             Command::new("cp").arg("-a").args([&data, &data.with_extension("old")]).status();
         assert!(copied.unwrap().success());
     }
+    copy_aside(&dir, &["mark"]);
     lab(&dir, &["up"]);
     assert_eq!(pay(&dir, INVOICE, [3, 4], 1_100)["outcome"], "declined");
     assert_eq!(pay(&dir, CREDIT, [5, 3], 1_000)["outcome"], "settled");
@@ -54,6 +56,7 @@ fn lose_an_invoice_on_all_disks_but_one() -> TestDir {
             .and_then(|()| fs::rename(data.with_extension("old"), &data))
             .unwrap();
     }
+    swap_with_copies(&dir, &["mark"]);
     dir
 }
 
@@ -689,18 +692,17 @@ fn an_unanswered_opening_does_not_take_the_number_that_a_lost_site_gave_to_anoth
 mod known_issues {
     use super::*;
 
-    /// The second start has the very disks of the first, after which the ledger had to resume.
+    /// The second start has the very disks and the mark of the first, after which the ledger had to resume.
     #[test]
     #[should_panic(expected = "the ledger has resumed without the transfer")]
-    fn a_ledger_whose_every_disk_has_gone_back_does_not_resume_without_a_transfer() {
+    fn a_ledger_whose_disks_and_mark_have_gone_back_does_not_resume_without_a_transfer() {
         let dir = start_lab(1);
         lab(&dir, &["kill all"]);
-        let [nodes, earlier] = ["nodes", "earlier"].map(|it| dir.path().join(it));
-        assert!(Command::new("cp").arg("-a").args([&nodes, &earlier]).status().unwrap().success());
+        copy_aside(&dir, &["nodes", "mark"]);
         lab(&dir, &["up"]);
         assert!(!was_settled(&dir, 1));
         lab(&dir, &["kill all"]);
-        fs::remove_dir_all(&nodes).and_then(|()| fs::rename(earlier, nodes)).unwrap();
+        swap_with_copies(&dir, &["nodes", "mark"]);
         lab(&dir, &["start all"]);
         let answer = pay(&dir, 1, [1, 2], 10);
         assert!(answer["replayed"] != false, "the ledger has resumed without the transfer");

@@ -31,6 +31,7 @@ mod lone_site;
 mod losses;
 mod machines;
 mod maintenance;
+mod marks;
 mod member_commands;
 mod mistakes;
 mod monitoring;

@@ -1,8 +1,8 @@
-//! Every disk goes back to an earlier copy, which the nodes cannot see. Evidence from outside must then stop the ledger.
+//! Every disk goes back to an earlier copy together with the mark, which the nodes cannot see. A follower or a standby must
+//! then stop the ledger.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
@@ -10,19 +10,19 @@ use serde_json::{Value, json};
 use service::Caller;
 
 use crate::harness::{TestDir, https, https_once, member, until};
+use crate::marks::{copy_aside, swap_with_copies};
 use crate::recovery::{ask, await_a_wait_for, lab, pay, start_lab};
 
 /// Account 1 pays all that it has, and then gets it back with the earlier disks. The nodes are left stopped. Returns
 /// what `observe` saw of the payment.
 fn lose_a_payment<Seen>(dir: &TestDir, observe: impl FnOnce() -> Seen) -> Seen {
-    let [nodes, earlier] = ["nodes", "earlier"].map(|name| dir.path().join(name));
     lab(dir, &["kill all"]);
-    assert!(Command::new("cp").arg("-a").args([&nodes, &earlier]).status().unwrap().success());
+    copy_aside(dir, &["nodes", "mark"]);
     lab(dir, &["up"]);
     assert_eq!(pay(dir, 1, [1, 2], 1_000)["outcome"], "settled");
     let seen = observe();
     lab(dir, &["kill all"]);
-    fs::remove_dir_all(&nodes).and_then(|()| fs::rename(earlier, nodes)).unwrap();
+    swap_with_copies(dir, &["nodes", "mark"]);
     seen
 }
 
@@ -137,7 +137,7 @@ fn a_named_members_late_follower_stops_a_ledger_whose_disks_have_gone_back_befor
         let page = https(&dir.cluster(), member(7), "b1", &feed(&after), &Value::Null).unwrap().1;
         page["next"].as_str().unwrap().to_owned()
     });
-    // The other followers' second passes.
+    // The ledger would have resumed by now if it took such a reader for the follower.
     thread::sleep(Duration::from_secs(2));
     expect_a_stop(&dir, WAIT_FOR_MEMBER_7);
     follow_until_the_ledger_stops(&dir, &cursor);

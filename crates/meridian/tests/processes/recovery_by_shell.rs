@@ -88,8 +88,9 @@ impl Installation {
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
         let [a, b] = [1, 4]
             .map(|first| [0, 1, 2].map(|step| format!("{network}.{}", first + step)).join(","));
+        fs::create_dir(this.0.path().join("mark")).unwrap();
         this.0.succeed(&format!(
-            "init --dir prod --site-a {a} --site-b {b} --witness {network}.7 --single-operator"
+            "init --dir prod --site-a {a} --site-b {b} --witness {network}.7 --mark mark --single-operator"
         ));
         Cluster { witness_space_mib, ..this.operators_file() }.save().unwrap();
         this.succeed("pack");

@@ -8,7 +8,7 @@
 //! Invariant: a store is believed about nothing. A read returns bytes that were sealed under this key,
 //! for this name and this offset, or it fails.
 //!
-//! Invariant: no object is deleted, and one is replaced only if it fails authentication or has rotted.
+//! Invariant: no object is deleted, and a segment is replaced only if it fails authentication or has rotted.
 //!
 //! | Module | Subject |
 //! |---|---|
@@ -35,4 +35,4 @@ pub use error::{Error, Fault};
 pub use location::{Location, S3};
 pub use name::{GROUP_LEN, Name, Series};
 pub use seal::{CONTENT_LEN, Key, OBJECT_LEN, SEGMENT_LEN, TABLE_LEN, digest};
-pub use stores::{Deadlines, Inspection, Stores};
+pub use stores::{Deadlines, Inspection, MarkCopy, Stores};

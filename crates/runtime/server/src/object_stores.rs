@@ -32,6 +32,16 @@ pub fn open_stores_with_key(
     Ok(Stores::new(backends, Key::derive(placement_key), Deadlines::default())?.into())
 }
 
+/// The stores that keep the mark, if the cluster has any.
+pub(crate) fn open_mark_stores(cluster: &Cluster) -> Result<Option<Stores>> {
+    let backends = cluster.mark_stores()?.iter().map(backend).collect::<Result<Vec<_>>>()?;
+    if backends.is_empty() {
+        return Ok(None);
+    }
+    let key = Key::derive(&cluster.placement()?.key);
+    Ok(Some(Stores::new(backends, key, Deadlines::default())?))
+}
+
 pub(crate) fn settings(history: &History) -> Settings {
     let retry_after = Duration::from_millis(500);
     Settings { keep_local: history.keep_local.0, segment_len: SEGMENT_LEN, retry_after }

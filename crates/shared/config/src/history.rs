@@ -113,22 +113,11 @@ impl Bucket {
 
 impl History {
     pub fn buckets(&self) -> impl Iterator<Item = &Bucket> {
-        self.stores.iter().filter_map(|store| match &store.place {
-            StorePlace::S3(bucket) => Some(bucket),
-            StorePlace::Folder(_) => None,
-        })
+        self.stores.iter().filter_map(ObjectStore::bucket)
     }
 
     pub(crate) fn check(&self) -> Result<(), String> {
-        let mut names = BTreeSet::new();
-        for ObjectStore { name, .. } in &self.stores {
-            if check_name(name).is_err() || !names.insert(name) {
-                return Err(format!(
-                    "{name:?} cannot name an object store; give each its own name, of lower-case letters, \
-                     digits and hyphens"
-                ));
-            }
-        }
+        check_names(&self.stores)?;
         match &self.stores[..] {
             [] => Err("`history` needs object stores".into()),
             [first, rest @ ..]
@@ -144,14 +133,38 @@ impl History {
     }
 
     pub(crate) fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        self.stores
-            .iter_mut()
-            .flat_map(|store| match &mut store.place {
-                StorePlace::Folder(folder) => [Some(folder), None],
-                StorePlace::S3(bucket) => [Some(&mut bucket.credentials), bucket.ca.as_mut()],
-            })
-            .flatten()
+        self.stores.iter_mut().flat_map(ObjectStore::paths)
     }
+}
+
+impl ObjectStore {
+    pub fn bucket(&self) -> Option<&Bucket> {
+        match &self.place {
+            StorePlace::S3(bucket) => Some(bucket),
+            StorePlace::Folder(_) => None,
+        }
+    }
+
+    pub(crate) fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let paths = match &mut self.place {
+            StorePlace::Folder(folder) => [Some(folder), None],
+            StorePlace::S3(bucket) => [Some(&mut bucket.credentials), bucket.ca.as_mut()],
+        };
+        paths.into_iter().flatten()
+    }
+}
+
+pub(crate) fn check_names(stores: &[ObjectStore]) -> Result<(), String> {
+    let mut names = BTreeSet::new();
+    for ObjectStore { name, .. } in stores {
+        if check_name(name).is_err() || !names.insert(name) {
+            return Err(format!(
+                "{name:?} cannot name an object store; give each its own name, of lower-case letters, \
+                 digits and hyphens"
+            ));
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -31,6 +31,7 @@ mod issuing;
 mod ledger_id;
 mod lone_limits;
 mod machines;
+mod mark;
 mod node;
 mod notary;
 mod notes;

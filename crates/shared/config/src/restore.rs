@@ -99,8 +99,8 @@ impl Cluster {
     /// Names another cluster's object stores in this one's file, and copies the credentials that lie beside
     /// that cluster's file.
     pub fn adopt_stores_of(&mut self, other: &Self) -> Result<(), Error> {
-        let mut history = other.history.clone();
-        for store in history.iter_mut().flat_map(|it| &mut it.stores) {
+        let (mut history, mut of_mark) = (other.history.clone(), other.mark_stores()?);
+        for store in history.iter_mut().flat_map(|it| &mut it.stores).chain(&mut of_mark) {
             let StorePlace::S3(bucket) = &mut store.place else { continue };
             let authorities = bucket.ca.as_mut().map(|it| (it, PUBLIC));
             for (path, mode) in [(&mut bucket.credentials, SECRET)].into_iter().chain(authorities) {
@@ -110,6 +110,9 @@ impl Cluster {
                     *path = ours;
                 }
             }
+        }
+        if !of_mark.is_empty() {
+            self.save_mark_stores(of_mark)?;
         }
         self.history = history;
         self.save()

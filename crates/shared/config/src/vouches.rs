@@ -83,7 +83,10 @@ impl Vouches {
             earlier.get(machine, word.set).is_none_or(|old| old.start != word.start)
         };
         self.all().filter(is_new).map(|(machine, Vouch { set, start, .. })| {
-            let what = format!("vouch that {machine} has its newest disk, in its start {start}");
+            let what = format!(
+                "vouch that {machine} has its newest disk, in its start {start}. Nothing else shows that, so a loss \
+                 of acknowledged transfers cannot be ruled out"
+            );
             note("vouch", format!("{} {machine} {start}", set.by), *set, what)
         })
     }

@@ -20,7 +20,7 @@ use crate::nodes::*;
 use crate::world::World;
 
 scripts![
-    follower_that_keeps_trying_stops_the_ledger_before_any_transfer_settles,
+    follower_stops_a_ledger_that_has_resumed_on_a_mark_that_went_back_too,
     follower_stops_a_ledger_whose_partitions_are_apart: SixMachines,
     follower_stops_a_lone_site_and_the_other_when_it_returns,
     follower_stops_a_ledger_whose_recovery_has_claimed_to_lose_nothing,
@@ -31,6 +31,9 @@ scripts![
     node_that_restarts_alone_does_not_wait_for_followers_or_the_standby,
     ledger_resumes_after_a_full_stop_only_once_its_standby_has_reported,
     empty_machine_of_the_standby_does_not_speak_for_its_site,
+    empty_site_of_the_standby_does_not_end_the_wait,
+    standby_and_named_follower_each_stand_in_for_a_mark,
+    named_follower_is_not_awaited_at_the_first_start_after_a_recovery,
     operators_who_vouch_for_every_disk_end_the_wait_for_one_machine_of_the_standby,
     operators_who_vouch_for_every_disk_end_the_wait_for_a_silent_standby,
     standby_that_has_more_keeps_the_ledger_from_resuming_and_then_stops_it,
@@ -112,15 +115,18 @@ fn expect_a_stop_until_a_recovery(world: &mut World, reason: &str) {
     );
 }
 
-fn follower_that_keeps_trying_stops_the_ledger_before_any_transfer_settles(world: &mut World) {
+/// A follower that is not named is not awaited. The scripts in `marks` show what keeps the ledger from resuming.
+fn follower_stops_a_ledger_that_has_resumed_on_a_mark_that_went_back_too(world: &mut World) {
     stop_everything(world);
     world.start(ALL);
-    race_a_follower_against_a_payer(world);
+    world.expect_service();
+    present_a_cursor(world, A2);
+    world.expect("the ledger has stopped", is_stopped);
     expect_a_stop_until_a_recovery(world, "a feed cursor of member");
 }
 
 fn follower_stops_a_ledger_whose_partitions_are_apart(world: &mut World) {
-    follower_that_keeps_trying_stops_the_ledger_before_any_transfer_settles(world);
+    follower_stops_a_ledger_that_has_resumed_on_a_mark_that_went_back_too(world);
 }
 
 fn follower_stops_a_lone_site_and_the_other_when_it_returns(world: &mut World) {
@@ -336,6 +342,33 @@ fn empty_machine_of_the_standby_does_not_speak_for_its_site(world: &mut World) {
     report(world, "a3", 1, None);
     report(world, "a3", 1, Some(StandbyStop::OtherHistory));
     expect_a_stop_until_a_recovery(world, "promote the standby");
+}
+
+fn empty_site_of_the_standby_does_not_end_the_wait(world: &mut World) {
+    restart_beside_a_silent_standby(world);
+    ["b1", "b2", "b3"].into_iter().for_each(|it| tell_every_data_node(world, it, None, None));
+    world.wait(1_000..=1_100);
+    world.expect_refusal_at(DATA);
+    ["a1", "a2", "a3"].into_iter().for_each(|machine| report(world, machine, 0, None));
+    world.resume();
+}
+
+fn standby_and_named_follower_each_stand_in_for_a_mark(world: &mut World) {
+    world.mark_store.service = crate::mark::MarkService::Down;
+    ledger_resumes_after_a_full_stop_only_once_its_standby_has_reported(world);
+    world.has_standby = false;
+    let (member, cursor) = restart_without_the_named_follower(world);
+    follow(world, B1, member, cursor);
+    world.resume();
+}
+
+/// Nobody can have a cursor of the new ledger yet.
+fn named_follower_is_not_awaited_at_the_first_start_after_a_recovery(world: &mut World) {
+    stop_everything(world);
+    world.setup.awaited_followers.push(member_without_accounts());
+    recover_without_risk(world, Nodes::default());
+    world.resume();
+    world.setup.awaited_followers.clear();
 }
 
 fn operators_who_vouch_for_every_disk_end_the_wait_for_one_machine_of_the_standby(

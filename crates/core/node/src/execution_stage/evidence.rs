@@ -1,6 +1,6 @@
 //! Gathers the evidence from outside the cluster, and decides from it which calls this node serves.
 
-use ledger::Epoch;
+use ledger::{Epoch, Rules};
 use replication::{Proof, Route};
 use service::StandbyReport;
 
@@ -8,7 +8,7 @@ use super::ExecutionStage;
 use crate::handover::Order;
 use crate::message::Resumed;
 use crate::replica::Replica;
-use crate::resumption::Service;
+use crate::resumption::{Facts, Service};
 
 impl ExecutionStage {
     /// Says whether the ledger has a standby. Call it before the first poll, and after each change.
@@ -40,9 +40,24 @@ impl ExecutionStage {
                 self.replicas.values().map(|replica| (replica.id, replica.ledger().archive_end()));
             self.exchange.resumed =
                 if is_new { Resumed::Yes } else { self.resumption.not_yet(ends.collect()) };
-            self.resumption.hear(&self.exchange.resumed, self.outbox.now);
-            let is_vouched_for = self.replicator.are_all_disks_vouched_for();
-            self.resumption.review(leader.is_some(), is_vouched_for, self.outbox.now);
+            self.resumption.hear(self.config.me, &self.exchange.resumed, self.outbox.now);
+            // Cursors name their ledger from rules 9 on, and a migrated ledger switches to those in its next epoch.
+            let is_just_migrated = |replica: &Replica| {
+                let ledger = replica.ledger();
+                ledger.rules() < Rules::V9
+                    && replica.last_proposed().is_some_and(|last| ledger.epoch().next() >= last)
+            };
+            let topology = self.replicator.topology();
+            let hosts = topology.groups().flat_map(|group| topology.replicas(group));
+            let facts = Facts {
+                is_led: self.is_led(),
+                is_ready: leader.is_some(),
+                running: hosts.filter(|&node| self.replicator.is_alive(node)).collect(),
+                is_vouched_for: self.replicator.are_all_disks_vouched_for(),
+                has_given_no_cursor: self.replicator.is_first_start()
+                    || self.replicas.values().any(is_just_migrated),
+            };
+            self.resumption.review(facts, self.outbox.now);
         }
         if self.resumption.has_resumed() {
             self.exchange.resumed = Resumed::Yes;

@@ -69,6 +69,7 @@ impl ExecutionStage {
                 self.gateway.news.push(GatewayNews::Reconnected(partitions));
             }
             Input::Cut(tag) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Cut(tag)),
+            Input::StandbyCut(_) if !self.resumption.gives_cuts(self.outbox.now) => {}
             Input::StandbyCut(tag) => {
                 self.outbox.log(AuditLog::ADMIN_PARTITION, Command::StandbyCut(tag))
             }
@@ -194,7 +195,7 @@ impl ExecutionStage {
         for (partition, replica) in &mut self.replicas {
             replica.set_answering(from, progress.answers_from.contains(partition));
         }
-        self.resumption.hear(&progress.resumed, self.outbox.now);
+        self.resumption.hear(from, &progress.resumed, self.outbox.now);
         self.exchange.receive(from, progress, self.outbox.now);
     }
 

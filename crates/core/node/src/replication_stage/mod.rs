@@ -9,7 +9,7 @@ use std::mem;
 use std::sync::Arc;
 
 use ledger::{Divergence, PartitionId};
-use replication::{GroupId, Replicator};
+use replication::{GroupId, Mark, MarkFound, Replicator};
 
 use self::contact::Rounds;
 use self::shutdown::Shutdown;
@@ -123,6 +123,16 @@ impl ReplicationStage {
 
     pub fn replicator(&self) -> &Replicator {
         &self.replicator
+    }
+
+    /// See [`Replicator::mark_to_raise`].
+    pub fn mark_to_raise(&mut self) -> Option<Option<Mark>> {
+        self.replicator.mark_to_raise()
+    }
+
+    /// See [`Replicator::mark_raised`].
+    pub fn mark_raised(&mut self, found: MarkFound) {
+        self.replicator.mark_raised(found);
     }
 
     #[cfg(feature = "simulation")]

@@ -29,6 +29,11 @@ impl ClusterView {
         self.loss.as_ref()?.proof
     }
 
+    /// Each node that can read the mark finds that proof for itself, because nobody overwrites such a mark.
+    pub fn is_loss_proved(&self) -> bool {
+        self.proof_of_loss().is_some() || self.mark.is_contradicted
+    }
+
     pub fn note_loss(&mut self, Loss { strangers, proof }: &Loss) {
         if self.loss.is_none() {
             tracing::error!(

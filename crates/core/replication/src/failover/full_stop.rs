@@ -2,7 +2,10 @@
 //!
 //! Such a quorum may have committed an entry and then gone back to earlier disks, and its disks need show no
 //! sign of that. So the poll waits for everything else that could show it: every learner, and the witness's
-//! own record. One dead machine, site or link restarts no quorum, and so causes neither wait.
+//! own record. If the witness has restarted too, no node is left that would know, and the poll needs the mark.
+//! One dead machine, site or link restarts no quorum, and so causes none of these waits.
+//!
+//! Invariant: the ledger resumes by itself only on the word of something that did not stop.
 //!
 //! See "After a full stop" in docs/design/replication.md.
 
@@ -91,13 +94,72 @@ pub fn site_without_record(
         && (witness.term == 0 || witness.lost_end.is_some() && !are_grants_closed)
         && !is_first_start(cluster, newest)
         && cluster.tuning().keeps(Rule::WitnessRecord);
+    restarted_sites(cluster, group, newest).next().filter(|_| is_record_lost)
+}
+
+/// The sites that may have committed an entry together with the witness, and have forgotten it since.
+fn restarted_sites(
+    cluster: &ClusterView,
+    group: GroupId,
+    newest: &ReplicaStatus,
+) -> impl Iterator<Item = Site> {
+    let group_config = cluster.group_config(group);
     let rejoined = cluster.data_statuses(group).filter(|(_, it)| it.rejoined);
     let rejoined: NodeSet = rejoined.map(|(node, _)| node).collect();
-    // A site commits alone only on two of its replicas.
-    let may_have_forgotten = |&site: &Site| {
+    // A site commits alone only on two of its replicas. One that is wholly silent is awaited in any case.
+    Site::BOTH.into_iter().filter(move |&site| {
         let restarted = group_config.site(site) - rejoined;
         restarted.len() >= 2
+            && !(group_config.site(site) & cluster.peers.alive()).is_empty()
             && may_have_committed(cluster, group, newest, restarted.with(group_config.witness))
+    })
+}
+
+/// The group's position in the mark, if this node has found a current one. Its replica tells the peers.
+pub fn current_mark(cluster: &ClusterView, group: GroupId) -> Option<LogId> {
+    let found = cluster.mark.found.as_ref().filter(|found| found.is_current)?;
+    Some(found.mark.as_ref()?.position(group))
+}
+
+/// The highest commit that the mark is known to name. One that is not current still shows that this entry exists.
+pub fn marked_commit(cluster: &ClusterView, group: GroupId) -> LogId {
+    let own = cluster.mark.found.iter().flat_map(|found| &found.mark);
+    let reported = cluster.data_statuses(group).filter_map(|(_, status)| status.heard_commit);
+    own.map(|mark| mark.position(group)).chain(reported).max().unwrap_or_default()
+}
+
+/// Whether a site has restarted, and this data node has yet to hear whether there is a mark. That takes at most the
+/// stores' deadline. It is worth that wait even if the ledger could resume without, because the mark may show a loss.
+pub fn awaits_reading_of_mark(
+    cluster: &ClusterView,
+    group: GroupId,
+    newest: &ReplicaStatus,
+) -> bool {
+    cluster.me() != cluster.witness()
+        && cluster.mark.found.is_none()
+        && restarted_sites(cluster, group, newest).next().is_some()
+}
+
+/// A site that has restarted together with the witness, if nothing that ran on can say how far they had got.
+///
+/// The other site is no help even if it has never stopped, because these may have served without it. The mark must have
+/// been read by a machine of this very site, since only that is sure to have read it after the site's last commit.
+///
+/// No mark is needed if every data node has restarted and refuses calls until it has heard from the standby or a named
+/// follower. Those can be compared with the ledger only once it has replayed its logs.
+pub fn site_without_word(
+    cluster: &ClusterView,
+    group: GroupId,
+    newest: &ReplicaStatus,
+) -> Option<Site> {
+    let group_config = cluster.group_config(group);
+    let mut witness = cluster.live_statuses(group_config.all() - group_config.data(), group);
+    let is_needed = !witness.any(|(_, status)| status.rejoined)
+        && !is_first_start(cluster, newest)
+        && !cluster.data_statuses(group).all(|(_, status)| status.execution.refuses_calls)
+        && cluster.tuning().keeps(Rule::OutsideWord);
+    let lacks_mark = |&site: &Site| {
+        cluster.live_statuses(group_config.site(site), group).all(|it| it.1.heard_commit.is_none())
     };
-    Site::BOTH.into_iter().filter(|_| is_record_lost).find(may_have_forgotten)
+    restarted_sites(cluster, group, newest).filter(|_| is_needed).find(lacks_mark)
 }

@@ -23,7 +23,7 @@ impl Replicator {
 
     /// Whether evidence from outside the cluster has proved that. No call may then be answered.
     pub fn is_loss_proved(&self) -> bool {
-        self.cluster.proof_of_loss().is_some()
+        self.cluster.is_loss_proved()
     }
 
     /// Stops the ledger until a disaster recovery. The other data nodes are told at once.

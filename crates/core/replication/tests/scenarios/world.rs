@@ -415,6 +415,9 @@ impl World {
                 replicator.propose(group, format!("{:1$}", self.serial, self.payload_len).into());
             }
         }
+        if replicator.mark_to_raise().is_some() {
+            replicator.mark_raised(meridian_replication::MarkFound::of_nothing());
+        }
         let mut effects = Vec::new();
         replicator.poll(now, &mut effects);
         effects.into_iter().for_each(|effect| self.carry_out(me, effect));

@@ -59,6 +59,12 @@ impl Views {
         })
     }
 
+    /// Whether this node says of itself that it has finished restart recovery.
+    pub fn has_rejoined(&self, name: &str) -> bool {
+        let own = self.statuses().find(|(of, _)| *of == name);
+        own.is_some_and(|(_, view)| view.nodes.iter().any(|it| it.name == name && it.rejoined))
+    }
+
     /// The first of these nodes that answers.
     pub fn answering(&self, names: &[String]) -> Option<&String> {
         let is_present = |(name, presence): &&(String, _)| {

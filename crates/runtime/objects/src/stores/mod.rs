@@ -2,6 +2,7 @@
 
 mod inspect;
 mod loss_note;
+mod mark;
 mod policy_copy;
 mod read;
 mod survey;
@@ -19,6 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::backend::REQUESTS_MAX;
 use crate::{Backend, Error, Fault, Key, Name};
 pub use inspect::Inspection;
+pub use mark::MarkCopy;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Deadlines {

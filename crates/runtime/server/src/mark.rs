@@ -1,0 +1,138 @@
+//! Reads and raises the mark on a thread of its own, so that no payment waits for a store. The crate `replication` says
+//! what the mark is for, and when to raise it.
+//!
+//! A store that could not be written for some time has a mark that is too low. It would let disks pass that have gone
+//! back to any moment of that time. So a node notes such stores on its own disk, and every copy of that disk from that
+//! time then says that they are not to be relied on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use config::Cluster;
+use node::ReplicationStage;
+use objects::{MarkCopy, Stores};
+use replication::{Mark, MarkFound};
+use uuid::Uuid;
+
+use crate::object_stores::open_mark_stores;
+
+/// The file in the data directory that lists the stores which are behind, one on each line.
+const NOTE: &str = "stores-behind-the-mark";
+/// How long a store may fail before it counts as behind. One that loses its power just before the nodes do must not.
+const BEHIND_AFTER: Duration = Duration::from_secs(5);
+
+/// The event loop's end of the thread.
+pub(crate) struct Marker {
+    requests: Sender<Option<Mark>>,
+    answers: Receiver<MarkFound>,
+}
+
+impl Marker {
+    /// `has_data` says whether the data directory had any log at this start.
+    pub fn start(stores: Option<Stores>, ledger: Uuid, data: &Path, has_data: bool) -> Self {
+        let mut keeper = Keeper::new(stores, ledger, data, has_data);
+        let ((requests, asked), (answer, answers)) = (mpsc::channel(), mpsc::channel());
+        crate::spawn("mark", move || {
+            asked.iter().for_each(|own| drop(answer.send(keeper.raise(own, Instant::now()))));
+        });
+        Self { requests, answers }
+    }
+
+    pub fn follow(&self, stage: &mut ReplicationStage) {
+        self.answers.try_iter().for_each(|found| stage.mark_raised(found));
+        stage.mark_to_raise().into_iter().for_each(|own| drop(self.requests.send(own)));
+    }
+}
+
+struct Keeper {
+    stores: Option<Stores>,
+    ledger: Uuid,
+    note: PathBuf,
+    /// What the note says. It is `None` if there is no note, or it cannot be read.
+    behind: Option<BTreeSet<String>>,
+    /// Whether the disk is from a release that kept no mark, and this is its first start since. No store can have a
+    /// mark then, and waiting for one would make every upgrade that stops all the nodes need a vouch.
+    is_first_run: bool,
+    failing_since: BTreeMap<String, Instant>,
+}
+
+impl Keeper {
+    fn new(stores: Option<Stores>, ledger: Uuid, data: &Path, has_data: bool) -> Self {
+        let note = data.join(NOTE);
+        let text = std::fs::read_to_string(&note);
+        let is_first_run =
+            has_data && text.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        let behind = text.ok().map(|text| text.lines().map(str::to_owned).collect());
+        Self { stores, ledger, note, behind, is_first_run, failing_since: BTreeMap::new() }
+    }
+
+    fn raise(&mut self, own: Option<Mark>, now: Instant) -> MarkFound {
+        // Until this node has commits to write, it only reads, or gives a new ledger its empty mark.
+        let has_commits = own.as_ref().is_some_and(|own| *own != Mark::default());
+        let raise = |stored: Option<&[u8]>| {
+            let mut mark = stored.and_then(decode).unwrap_or_default();
+            mark.raise_to(own.as_ref()?);
+            Some(serde_json::to_vec(&mark).expect("a mark is plain data"))
+        };
+        let copies = self.stores.as_ref().map(|stores| stores.raise_mark(self.ledger, raise));
+        let copies = copies.unwrap_or_default();
+        let is_behind = |store: &String| self.behind.as_ref().is_none_or(|it| it.contains(store));
+        let mut found = summarise(&copies, is_behind);
+        if self.is_first_run {
+            found =
+                MarkFound { mark: found.mark.or(Some(Mark::default())), is_current: true, ..found };
+        }
+        if has_commits {
+            self.note_who_is_behind(&copies, now);
+        }
+        found
+    }
+
+    fn note_who_is_behind(&mut self, copies: &[MarkCopy], now: Instant) {
+        let mut behind = BTreeSet::new();
+        for MarkCopy { store, fault, .. } in copies {
+            let Some(fault) = fault else {
+                self.failing_since.remove(store);
+                continue;
+            };
+            let since = *self.failing_since.entry(store.clone()).or_insert_with(|| {
+                tracing::warn!(%fault, "cannot raise the mark in the store {store}");
+                now
+            });
+            if now >= since + BEHIND_AFTER || self.behind.iter().any(|it| it.contains(store)) {
+                behind.insert(store.clone());
+            }
+        }
+        let text = String::from_iter(behind.iter().map(|store| format!("{store}\n")));
+        // A disk that fails here will also fail the log, which stops the node.
+        if self.behind.as_ref() != Some(&behind) && config::save_public(&self.note, &text).is_ok() {
+            (self.behind, self.is_first_run) = (Some(behind), false);
+        }
+    }
+}
+
+/// Reads the mark for a disaster recovery, and changes nothing.
+pub fn read_mark(cluster: &Cluster) -> Result<MarkFound> {
+    let copies = open_mark_stores(cluster)?.map(|it| it.raise_mark(cluster.id, |_| None));
+    Ok(summarise(&copies.unwrap_or_default(), |_| false))
+}
+
+fn summarise(copies: &[MarkCopy], is_behind: impl Fn(&String) -> bool) -> MarkFound {
+    let (mut found, mut faults) = (MarkFound::default(), Vec::new());
+    for MarkCopy { store, found: stored, fault } in copies {
+        if let Some(mark) = stored.as_deref().and_then(decode) {
+            found.mark.get_or_insert_default().raise_to(&mark);
+            found.is_current |= !is_behind(store);
+        }
+        faults.extend(fault.iter().map(|fault| format!("the mark's store {store} {fault}")));
+    }
+    MarkFound { fault: (!faults.is_empty()).then(|| faults.join("; ")), ..found }
+}
+
+fn decode(stored: &[u8]) -> Option<Mark> {
+    serde_json::from_slice(stored).ok()
+}
