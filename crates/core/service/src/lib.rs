@@ -45,7 +45,9 @@ pub use members::{AccountList, DeclineList, HoldList, MemberCall, MemberReply, O
 pub use model::Sealed;
 pub use notes::NoteClass;
 pub use operations::{CallKind, Handling, Operation, OperationSpec, Permission, Restriction};
-pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
+pub use pages::{
+    BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, ReaderPace, StatementPage, StatementQuery,
+};
 pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResult};
 pub use roles::{Role, Roles};
 pub use standby::{
@@ -107,9 +109,9 @@ pub enum Call {
     /// and so may the payer, and the owner of each credited account unless it was declined.
     Lookup(TransferId),
     Feed(FeedQuery),
-    /// One page of a live feed, which only the API makes. It takes the postings that are stable already,
-    /// where [`Self::Feed`] waits until all that the replica has executed are.
-    LiveFeed(FeedQuery),
+    /// The next pages of a live feed, which only the API asks for. It takes the postings that are stable already,
+    /// where [`Self::Feed`] waits until all that the replica has executed are. Several pages come as a [`Reply::Batch`].
+    LiveFeed(FeedQuery, ReaderPace),
     Statement(Box<StatementQuery>),
     /// Opens accounts. It is for operators only, and is idempotent.
     OpenAccounts(Vec<Opening>, OpeningBatch),

@@ -250,7 +250,7 @@ impl Call {
     pub fn kind(&self) -> CallKind {
         match self {
             Self::Signed(signed) => signed.1.kind(),
-            Self::LiveFeed(_) => CallKind::LiveFeed,
+            Self::LiveFeed(..) => CallKind::LiveFeed,
             Self::Payment(call)
                 if let PaymentCall::FollowUp(_, FollowUp::Post(_) | FollowUp::Void(_)) = **call =>
             {
@@ -268,7 +268,7 @@ impl Call {
             Self::Transfer(_) | Self::Batch(_) | Self::Chain(_) => Operation::Transfer,
             Self::Balance(_) => Operation::ReadAccount,
             Self::Lookup(_) => Operation::LookUpTransfer,
-            Self::Feed(_) | Self::LiveFeed(_) => Operation::ReadFeed,
+            Self::Feed(_) | Self::LiveFeed(..) => Operation::ReadFeed,
             Self::Statement(_) => Operation::ReadStatement,
             Self::OpenAccounts(..) => Operation::OpenAccounts,
             Self::Status => Operation::ReadStatus,

@@ -19,6 +19,26 @@ pub struct FeedQuery {
     pub limit: u16,
 }
 
+/// What the API has seen of the reader of a live feed.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
+pub struct ReaderPace {
+    /// The most pages to return. A call takes about as long for many as for one, so a reader that is behind gets many.
+    pub pages: u16,
+    /// Whether the reader takes its pages as fast as they come. If its feed is behind, the ledger is then to blame.
+    pub is_prompt: bool,
+}
+
+impl ReaderPace {
+    /// The most postings and notices that one call returns, in all its pages.
+    pub const ITEMS_MAX: u16 = 16 * PAGE_MAX;
+}
+
+impl Default for ReaderPace {
+    fn default() -> Self {
+        Self { pages: 1, is_prompt: false }
+    }
+}
+
 /// Each account's postings come in order. There is no order between accounts.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize)]
 pub struct FeedPage {

@@ -1,20 +1,28 @@
 //! The live feed: one page after another, each as soon as the node says that there is one.
 //!
-//! Each page is a call, so it has the same guarantees as the paged feed, and the node keeps nothing for a subscriber.
-//! One that stops reading makes no more calls. When it reads again it catches up from the archive.
+//! Each page comes from a call, so it has the same guarantees as the paged feed. A subscriber that stops reading makes
+//! no more calls. When it reads again it catches up from the archive.
+//!
+//! On a busy node a call takes as long as a large bank needs to fill a page. So a subscriber that is behind asks for
+//! many pages in one call, and makes its next call while it sends those: see `read_ahead`.
 
+mod read_ahead;
+
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::{Stream, stream};
 use ledger::{CutoffNumber, MemberId};
-use service::{Call, FeedQuery, Reply, RetryReason};
+use service::{Call, FeedPage, FeedQuery, ReaderPace, Reply, RetryReason};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use wire::KEEPALIVE_INTERVAL;
 
-use crate::backend::Session;
+use self::read_ahead::ReadAhead;
+use crate::backend::{Session, StartedCall};
+use crate::memory::Charge;
 
 /// A busy feed gets one page in this time, as a write to a socket costs as much as twenty postings. It also counts as
 /// one read in this time, however many pages it gets.
@@ -45,8 +53,13 @@ struct Subscriber {
     prepaid: Session,
     bells: Arc<FeedBells>,
     bell: watch::Receiver<()>,
+    /// Its cursor, like `has_more`, is that of the last page that the node has given.
     query: FeedQuery,
     has_more: bool,
+    /// The pages that the reader has yet to take, and the call for those after them.
+    pages: VecDeque<(Box<FeedPage>, Charge)>,
+    next_call: Option<StartedCall>,
+    read_ahead: ReadAhead,
     called_at: Instant,
     /// The next call waits for this, unless there is more.
     rests_until: Instant,
@@ -62,11 +75,14 @@ pub(crate) fn follow(session: Session, query: FeedQuery) -> impl Stream<Item = R
     let bell = bells.lock().entry(query.member).or_default().subscribe();
     let subscriber = Subscriber {
         prepaid: session.with_allowance(session.allowance.prepaid()),
+        read_ahead: ReadAhead::new(query.limit, session.blocked.total(), now),
         session,
         bells,
         bell,
         query,
         has_more: true,
+        pages: VecDeque::new(),
+        next_call: None,
         called_at: now,
         rests_until: now,
         paid_until: now,
@@ -85,33 +101,13 @@ pub(crate) fn follow(session: Session, query: FeedQuery) -> impl Stream<Item = R
 impl Subscriber {
     async fn next_reply(&mut self) -> Reply {
         loop {
-            let is_woken = self.has_more || self.wait().await;
-            // What becomes stable from now on rings again.
-            self.bell.mark_unchanged();
-            self.called_at = Instant::now();
-            let interval_end = end_of_interval(self.called_at);
-            let pays = self.has_more || self.called_at >= self.paid_until;
-            let session = if pays { &self.session } else { &self.prepaid };
-            let reply = session.call(Call::LiveFeed(self.query.clone())).await;
+            let Some((page, _charge)) = self.pages.pop_front() else {
+                match self.get_pages().await {
+                    Ok(()) => continue,
+                    Err(refusal) => return refusal,
+                }
+            };
             let now = Instant::now();
-            // A subscriber that is over its member's rate limit is slowed down. Its stream ends
-            // only if it has had no page for two keepalive intervals.
-            if reply == Reply::Retry(RetryReason::RateLimited)
-                && now < self.keepalive_at + KEEPALIVE_INTERVAL
-            {
-                (self.has_more, self.rests_until) = (false, interval_end);
-                self.bell.mark_changed();
-                continue;
-            }
-            let Reply::Feed(page) = &reply else { return reply };
-            (self.query.after, self.has_more) = (page.next.clone(), page.more);
-            self.paid_until = interval_end;
-            if !page.notices.is_empty() {
-                self.expects_holds_until = now + HOLDS_EXPECTED_FOR;
-            }
-            if is_woken && now >= self.expects_holds_until {
-                self.rests_until = interval_end;
-            }
             if !page.postings.is_empty()
                 || !page.notices.is_empty()
                 || page.complete_through > self.sent_cutoff
@@ -119,9 +115,67 @@ impl Subscriber {
             {
                 self.sent_cutoff = self.sent_cutoff.max(page.complete_through);
                 self.keepalive_at = now + KEEPALIVE_INTERVAL;
-                return reply;
+                return Reply::Feed(page);
             }
         }
+    }
+
+    /// Waits for the reply to the next call, and keeps its pages. An error ends the stream.
+    async fn get_pages(&mut self) -> Result<(), Reply> {
+        let is_woken = self.has_more || self.wait().await;
+        let call = self.next_call.take().unwrap_or_else(|| self.begin_call());
+        let has_waited = !call.has_reply();
+        let reply = call.reply().await;
+        let (now, interval_end) = (Instant::now(), end_of_interval(self.called_at));
+        let replies = match reply {
+            // A subscriber that is over its member's rate limit is slowed down. Its stream ends
+            // only if it has had no page for two keepalive intervals.
+            Reply::Retry(RetryReason::RateLimited)
+                if now < self.keepalive_at + KEEPALIVE_INTERVAL =>
+            {
+                (self.has_more, self.rests_until) = (false, interval_end);
+                self.bell.mark_changed();
+                return Ok(());
+            }
+            Reply::Batch(replies) => replies,
+            reply => vec![reply],
+        };
+        for reply in replies {
+            let charge = self.session.memory.charge_for_reply(&reply);
+            let Reply::Feed(page) = reply else { return Err(reply) };
+            (self.query.after, self.has_more) = (page.next.clone(), page.more);
+            if !page.notices.is_empty() {
+                self.expects_holds_until = now + HOLDS_EXPECTED_FOR;
+            }
+            self.pages.push_back((page, charge));
+        }
+        self.paid_until = interval_end;
+        if is_woken && now >= self.expects_holds_until {
+            self.rests_until = interval_end;
+        }
+        let may_read_ahead = self.has_more && self.session.memory.has_plenty();
+        self.read_ahead.adapt(may_read_ahead, has_waited);
+        if may_read_ahead && self.pages.len() > 1 {
+            self.next_call = Some(self.begin_call());
+        }
+        Ok(())
+    }
+
+    fn begin_call(&mut self) -> StartedCall {
+        // What becomes stable from now on rings again.
+        self.bell.mark_unchanged();
+        self.called_at = Instant::now();
+        let pace = self.read_ahead.pace(self.session.blocked.total(), self.called_at);
+        let pays = self.has_more || self.called_at >= self.paid_until;
+        let pages = if pays { self.session.allowance.pay_for_pages(pace.pages) } else { 1 };
+        // If not even one page could be paid for, admission refuses the call in the usual way.
+        let session = if pages == 0 { &self.session } else { &self.prepaid };
+        // A feed that its member's rate limit holds back does not wait for the ledger.
+        let is_prompt = pace.is_prompt && pages >= pace.pages;
+        session.begin(Call::LiveFeed(
+            self.query.clone(),
+            ReaderPace { pages: pages.max(1), is_prompt },
+        ))
     }
 
     /// Returns whether the bell has rung.

@@ -151,6 +151,10 @@ impl<T> ReadQueue<T> {
         wanted.into_iter().map(|(_, read)| read).collect()
     }
 
+    pub fn waiting_callers(&self) -> usize {
+        self.state.lock().waiting.len()
+    }
+
     /// Takes every read that waits.
     pub fn take_all(&self) -> Vec<T> {
         let waiting = std::mem::take(&mut self.state.lock().waiting);

@@ -39,7 +39,7 @@ pub fn encode_call(call: &Call) -> call::Kind {
             call::Kind::Account(proto::AccountQuery { account: account.get() })
         }
         Call::Lookup(id) => call::Kind::Lookup(proto::TransferQuery { id: encode_id(*id) }),
-        Call::Feed(query) | Call::LiveFeed(query) => call::Kind::Feed(query.into()),
+        Call::Feed(query) | Call::LiveFeed(query, _) => call::Kind::Feed(query.into()),
         Call::Statement(query) => call::Kind::Statement(pages::encode_statement_query(query)),
         Call::OpenAccounts(openings, batch) => call::Kind::Openings(proto::Openings {
             id: batch.id.map_or(0, Into::into),

@@ -4,7 +4,7 @@
 use ledger::MemberId;
 use node::{CallId, Time};
 use replication::NodeId;
-use service::{Call, Caller, Cursor, FeedQuery, Reply};
+use service::{Call, Caller, Cursor, FeedQuery, ReaderPace, Reply};
 
 use super::postings;
 use crate::clock::ms;
@@ -22,6 +22,7 @@ const LAG_MAX: Time = ms(2000);
 
 pub struct LiveFollower {
     query: FeedQuery,
+    pace: ReaderPace,
     /// `None` once its stream has ended.
     node: Option<NodeId>,
     call: Option<(CallId, Time)>,
@@ -37,6 +38,7 @@ impl World<'_> {
     pub fn follow_live(&mut self, member: MemberId, limit: u16, node: Option<NodeId>) {
         self.readers.live = Some(LiveFollower {
             query: FeedQuery { member, after: Cursor::default(), limit },
+            pace: ReaderPace::default(),
             node,
             call: None,
             is_woken: true,
@@ -52,6 +54,11 @@ impl World<'_> {
         let rng = self.streams.of(Purpose::LiveFeeds);
         let (member, limit) = (rng.pick(&openings).member, rng.pick(&[3, 20, 1000]));
         self.follow_live(member, limit, None);
+        self.set_pace_of_live_follower(ReaderPace { pages: 4, is_prompt: false });
+    }
+
+    pub fn set_pace_of_live_follower(&mut self, pace: ReaderPace) {
+        self.readers.live.iter_mut().for_each(|it| it.pace = pace);
     }
 
     pub fn live_follower(&self) -> &LiveFollower {
@@ -92,16 +99,18 @@ impl World<'_> {
         let is_own = |live: &&mut LiveFollower| live.call.is_some_and(|it| it.0 == call);
         let Some(live) = self.readers.live.as_mut().filter(is_own) else { return };
         live.call = None;
-        if let Reply::Feed(page) = reply {
+        for reply in reply.items() {
+            let Reply::Feed(page) = reply else {
+                live.node = None;
+                return;
+            };
             self.trace.coverage.note_if(!page.postings.is_empty(), Seen::LivePage);
             live.postings += page.postings.len();
             live.notices += page.notices.len();
             live.query.after = page.next.clone();
-            live.is_woken |= page.more;
-            self.read_live();
-        } else {
-            live.node = None;
         }
+        live.is_woken |= matches!(reply.items().last(), Some(Reply::Feed(last)) if last.more);
+        self.read_live();
     }
 
     /// How many postings the followed member has in the committed logs.
@@ -135,8 +144,8 @@ impl World<'_> {
         let Some(live) = &self.readers.live else { return };
         let is_due = live.is_woken && live.call.is_none() && !live.is_stalled;
         let Some(node) = live.node.filter(|&it| is_due && self.is_of_active(it)) else { return };
-        let query = live.query.clone();
-        let call = self.call(node, Caller::Member(query.member), Call::LiveFeed(query));
+        let (query, pace) = (live.query.clone(), live.pace);
+        let call = self.call(node, Caller::Member(query.member), Call::LiveFeed(query, pace));
         if let Some(live) = &mut self.readers.live {
             (live.call, live.is_woken) = (Some((call, self.now)), false);
         }

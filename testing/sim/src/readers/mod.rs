@@ -135,7 +135,17 @@ impl World<'_> {
                     Lookup { caller, id, sent: sent.into(), answered: self.now.into(), found };
                 self.readers.history.push(Event::Lookup(lookup));
             }
-            (Call::Feed(query) | Call::LiveFeed(query), reply) => {
+            // Each page must be one that a call with the cursor before it could have got.
+            (Call::LiveFeed(query, pace), Reply::Batch(pages)) => {
+                check!(pages.len() <= pace.pages.into(), "{query:?} got too many pages");
+                let mut query = query.clone();
+                for reply in pages {
+                    self.check_feed_reply(caller, &query, reply);
+                    let Reply::Feed(page) = reply else { panic!("a page is {reply:?}") };
+                    query.after = page.next.clone();
+                }
+            }
+            (Call::Feed(query) | Call::LiveFeed(query, _), reply) => {
                 self.check_feed_reply(caller, query, reply)
             }
             (Call::Statement(query), Reply::Statement(page)) => {
@@ -165,7 +175,8 @@ impl World<'_> {
             (1, other_member),
         ]);
         let limit = self.streams.of(Purpose::Reads).pick(&[1, 3, 20, 1000]);
-        let kind = [Call::Feed, Call::LiveFeed][self.clients.calls.len() % 2];
+        let kind =
+            [Call::Feed, |it| Call::LiveFeed(it, Default::default())][self.clients.calls.len() % 2];
         self.call_anywhere(caller, kind(FeedQuery { member, after, limit }));
     }
 

@@ -218,7 +218,7 @@ fn live_feed_shows_what_is_stable_and_does_not_wait_for_the_rest(world: &mut Wor
     let mut after = Cursor::default();
     let mut expect_page = |world: &mut World, expected: Vec<TransferId>| {
         let query = FeedQuery { member: owner(party(1)), after: after.clone(), limit: 1_000 };
-        let call = world.call(A1.id(), Caller::Operator, Call::LiveFeed(query));
+        let call = world.call(A1.id(), Caller::Operator, Call::LiveFeed(query, Default::default()));
         let Reply::Feed(page) = reply(world, call) else { panic!("the feed is refused") };
         let own = page.notices.iter().filter(|it| it.account == party(1));
         let shown = Vec::from_iter(own.map(|it| it.hold.transfer));

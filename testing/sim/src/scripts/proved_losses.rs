@@ -67,7 +67,7 @@ fn present_a_cursor_of(world: &mut World, ledger: Uuid, gateway: Nodes) {
     let config = world.setup.config(gateway.id(), ledger);
     let query =
         FeedQuery { member, after: node::cursor_of_a_lost_history(&config, member), limit: 9 };
-    world.call(gateway.id(), Caller::Member(member), Call::LiveFeed(query));
+    world.call(gateway.id(), Caller::Member(member), Call::LiveFeed(query, Default::default()));
 }
 
 fn check_that_none_is_answered(world: &World, calls: &[CallId]) {
@@ -160,7 +160,11 @@ fn read_a_page(
     member: MemberId,
     after: Cursor,
 ) -> Cursor {
-    let call = world.call(node.id(), caller, Call::LiveFeed(FeedQuery { member, after, limit: 2 }));
+    let call = world.call(
+        node.id(),
+        caller,
+        Call::LiveFeed(FeedQuery { member, after, limit: 2 }, Default::default()),
+    );
     world.expect("the feed is answered", |world| world.clients.reply(call).is_some());
     match world.clients.reply(call) {
         Some(Reply::Feed(page)) => page.next.clone(),

@@ -2,7 +2,7 @@
 
 use model::{
     ArchiveOffset, CutoffNumber, FeedChecksum, Line, MemberId, Movement, Notice, PartitionId,
-    Record,
+    Record, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,13 @@ impl FeedItem {
         match self {
             Self::Posting(line) => Some(line.movement),
             Self::Notice(..) => None,
+        }
+    }
+
+    pub fn time(&self) -> Timestamp {
+        match self {
+            Self::Posting(line) => line.movement.time,
+            Self::Notice(notice, _) => notice.hold.time,
         }
     }
 
@@ -97,6 +104,8 @@ pub struct FeedScan {
     /// What is still to be read, the oldest last.
     trees: Vec<Tree>,
     excerpt: FeedScanResult,
+    /// Whether it is for a follower, who asks again at once if it is cut short.
+    pub(crate) is_for_a_follower: bool,
 }
 
 impl Books {
@@ -124,10 +133,11 @@ impl Books {
         request: FeedRequest,
         later_record: impl Fn(ArchiveOffset) -> Option<Record>,
     ) -> Option<FeedScan> {
+        let for_a_follower = |scan| FeedScan { is_for_a_follower: true, ..scan };
         let whole = self.plan_feed(request)?;
         let is_later = |tree: &Tree| tree.root >= end.offset;
         if !whole.trees.first().is_some_and(is_later) {
-            return Some(whole);
+            return Some(for_a_follower(whole));
         }
         let mut trees = whole.trees;
         // Of the trees whose roots are later, only the oldest can have an earlier posting.
@@ -140,7 +150,8 @@ impl Books {
         }
         let count = trees.first().map_or(0, |newest| newest.first + newest.len);
         let left = count.checked_sub(request.after.count)?;
-        (end.closed >= request.completed).then(|| self.scan_of(request, trees, left, end.closed))
+        (end.closed >= request.completed)
+            .then(|| for_a_follower(self.scan_of(request, trees, left, end.closed)))
     }
 
     /// The cursor after the member's newest item.
@@ -170,7 +181,14 @@ impl Books {
             items: Vec::new(),
             complete_through: (taken == left).then_some(closed),
         };
-        FeedScan { member, end: after.count + taken, completed, trees, excerpt }
+        FeedScan {
+            member,
+            end: after.count + taken,
+            completed,
+            trees,
+            excerpt,
+            is_for_a_follower: false,
+        }
     }
 }
 
@@ -178,6 +196,11 @@ impl FeedScan {
     /// Whether it can be run without an archive.
     pub fn is_empty(&self) -> bool {
         self.trees.is_empty()
+    }
+
+    /// How many items it is to read.
+    pub(crate) fn item_count(&self) -> u64 {
+        self.end - self.excerpt.after.count
     }
 
     pub(crate) fn reaches_the_end(&self) -> bool {
@@ -189,7 +212,7 @@ impl FeedScan {
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
         is_late: &impl Fn() -> bool,
     ) -> Option<ScanResult> {
-        let Self { member, end, completed, mut trees, mut excerpt } = self;
+        let Self { member, end, completed, mut trees, mut excerpt, .. } = self;
         let after = excerpt.after;
         excerpt.items.reserve((end - after.count) as usize);
         // The cursor's checksum is compared by way of the posting after it. The one before may be in an

@@ -111,6 +111,11 @@ impl FeedTail {
         self.bytes
     }
 
+    /// How many items the feed has after this cursor, if it is followed. They need not be in memory any more.
+    pub fn items_after(&self, member: MemberId, after: FeedCursor) -> Option<u64> {
+        Some(self.feeds.get(&member)?.end.saturating_sub(after.count))
+    }
+
     /// Returns at most the request's `share` of the items after its cursor, or `None` if a scan must answer.
     pub fn read(&mut self, request: FeedRequest) -> Option<FeedScanResult> {
         let FeedRequest { member, after, completed, room, share } = request;

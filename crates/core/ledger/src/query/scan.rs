@@ -11,6 +11,9 @@ use crate::query::declines::DeclinesScan;
 use crate::query::statement::StatementScan;
 use crate::{AuditScan, DeclinesScanResult, FeedScan, FeedScanResult, StatementScanResult};
 
+/// A scan of a feed is short if it reads no more items than a page has.
+const SHORT_ITEMS_MAX: u64 = 1_000;
+
 #[derive(Clone, Debug, Serialize)]
 pub enum Scan {
     Feed(FeedScan),
@@ -42,10 +45,18 @@ impl Scan {
         }
     }
 
-    /// Whether the scan reaches the end of a feed, as it does for a client that keeps up. Other
-    /// scans may be long, and may read records that are not cached.
+    /// Whether the scan is short and reaches the end of a feed, as it does for a client that keeps up.
+    /// Other scans may be long, and may read records that are not cached.
     pub fn is_live(&self) -> bool {
-        matches!(self, Self::Feed(reading) if reading.reaches_the_end())
+        matches!(self, Self::Feed(it) if it.reaches_the_end() && it.item_count() <= SHORT_ITEMS_MAX)
+    }
+
+    /// If the scan is for the follower of a live feed, how many items it is to read.
+    pub fn items_for_a_follower(&self) -> Option<u64> {
+        match self {
+            Self::Feed(it) if it.is_for_a_follower => Some(it.item_count()),
+            _ => None,
+        }
     }
 
     /// Runs the scan. Returns `None` if a record cannot be read, or is not the one that should be

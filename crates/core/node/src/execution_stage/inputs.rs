@@ -222,8 +222,8 @@ impl ExecutionStage {
                 }
             }
             Done::ArchiveRead(results) => {
-                for (read, scanned) in results.open() {
-                    hosted(replicas, read.partition).scan_finished(read, scanned, outbox);
+                for scan in results {
+                    hosted(replicas, scan.read.0.partition).scan_finished(scan, outbox);
                 }
             }
             Done::Checkpointed { partition, .. } => {

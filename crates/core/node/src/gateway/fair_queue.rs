@@ -237,6 +237,9 @@ impl FairQueue {
             (CallKind::LiveFeed, Reply::Feed(page)) => {
                 own.feed_items += FEED_ITEMS_PER_PAGE + page.notices.len() + page.postings.len()
             }
+            (CallKind::LiveFeed, Reply::Batch(pages)) => {
+                pages.iter().for_each(|page| self.charge_for_reply(queue, page))
+            }
             (_, Reply::Forbidden) => own.mistakes += 1,
             (_, Reply::Payment(it)) if let PaymentReply::Invalid(_) = **it => own.mistakes += 1,
             _ => {}

@@ -130,10 +130,10 @@ impl Task {
                 config.ledger_id,
                 config.continues,
             )?)),
-            Call::LiveFeed(query) => {
+            Call::LiveFeed(query, pace) => {
                 let feed =
                     Feed::new(query, caller, *placement, config.ledger_id, config.continues)?
-                        .live();
+                        .live(pace);
                 Ok(Self::LiveFeed(Box::new(feed.into())))
             }
             Call::Statement(query) => Ok(Self::query(Statement::new(*query, caller, config)?)),

@@ -557,7 +557,7 @@ fn a_live_feed_is_not_served_from_a_replica_that_has_just_ceased_to_answer_here(
         gateway.live_feeds.take(partition, ledger::FeedNews::Followed(end.into()));
 
         let query = service::FeedQuery { member, after: Default::default(), limit: 9 };
-        let (caller, call) = (Caller::Member(member), Call::LiveFeed(query));
+        let (caller, call) = (Caller::Member(member), Call::LiveFeed(query, Default::default()));
         gateway.call(CallId(0), caller, call, Round::default, config, outbox);
         gateway.start_waiting_calls(config, outbox);
         assert_eq!(outbox.errands.is_empty(), is_local, "a replica is asked");

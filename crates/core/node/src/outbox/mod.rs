@@ -252,11 +252,17 @@ impl Outbox {
 
     /// Sends the response to the gateway that `origin` names.
     pub fn respond(&mut self, origin: CallRef, response: Response) {
+        let check = response.check_value(origin);
+        self.respond_checked(origin, response, check);
+    }
+
+    /// The same for a response that has its check value already.
+    #[inline]
+    pub fn respond_checked(&mut self, origin: CallRef, response: Response, check: CheckValue) {
         if gateway_of(origin) == self.me && !matches!(response, Response::Barrier(_)) {
-            let check = response.check_value(origin);
             self.responses.push((origin, response, check));
         } else {
-            self.send_query(gateway_of(origin), QueryMessage::response(origin, response));
+            self.send_query(gateway_of(origin), QueryMessage::Response(origin, response, check));
         }
     }
 

@@ -18,7 +18,7 @@ use ledger::{
 use replication::Applied;
 
 use super::Replica;
-use crate::disk::{ArchiveRead, Job, Replayed, WaitingScan};
+use crate::disk::{ArchiveRead, FinishedScan, Job, Replayed, WaitingScan};
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
 use crate::{Effect, Time, Tuning, group};
@@ -194,7 +194,7 @@ impl Replica {
     pub fn drop_waiting_scans(&mut self, outbox: &mut Outbox) {
         for (epoch, output) in mem::take(&mut self.storage.unstable) {
             match output {
-                Output::Scan(scan) => self.scan_finished(scan.0, None, outbox),
+                Output::Scan(scan) => self.scan_finished(FinishedScan::new(scan.0, None), outbox),
                 other => self.storage.unstable.push_back((epoch, other)),
             }
         }

@@ -1,6 +1,7 @@
 //! Serves one connection, in a single job. Each turn takes the node's answers, reads what has come,
 //! and ends with one write.
 
+mod blocked;
 mod checked;
 mod mailbox;
 mod requests;
@@ -21,6 +22,8 @@ use tokio_rustls::server::TlsStream;
 use tracing::{debug, info};
 use wire::{CONNECTION_WINDOW, Problem};
 
+use self::blocked::Blockage;
+pub(crate) use self::blocked::BlockedTime;
 pub(crate) use self::mailbox::Address;
 use self::mailbox::Mail;
 use self::requests::{Requests, Service};
@@ -109,6 +112,7 @@ struct Connection<P> {
     requests: Requests,
     mail: Mail,
     watchdog: Watchdog,
+    blockage: Blockage,
     /// What has been read and not parsed, and what has been answered and not written.
     buffers: Charge,
 }
@@ -117,7 +121,9 @@ impl<P: Protocol> Connection<P> {
     fn new(stream: Stream, protocol: P, requests: Requests) -> Box<Self> {
         let (socket, buffers) = (Socket::new(stream), requests.memory.charge(0));
         let (mail, watchdog) = (Mail::default(), Watchdog::new(Instant::now()));
-        Box::new(Self { socket, protocol, requests, mail, watchdog, buffers })
+        let blockage =
+            requests.session().map(|it| Blockage::new(it.blocked.clone())).unwrap_or_default();
+        Box::new(Self { socket, protocol, requests, mail, watchdog, blockage, buffers })
     }
 
     /// The timer and `interruption` are polled only when they have been woken themselves. That takes
@@ -163,7 +169,8 @@ impl<P: Protocol> Connection<P> {
     }
 
     fn turn(&mut self, context: &mut Context, now: Instant) -> Result<(), End> {
-        let Self { socket, protocol, requests, mail, watchdog, buffers } = self;
+        let Self { socket, protocol, requests, mail, watchdog, blockage, buffers } = self;
+        blockage.end(now);
         requests.deliver(mail, protocol, half_turn());
         let (has_time, mut wants_more) = (half_turn(), true);
         // The turn ends when input becomes large, so that a helper thread decodes it.
@@ -199,6 +206,8 @@ impl<P: Protocol> Connection<P> {
         }
         if (!wants_more || protocol.can_continue()) && protocol.output().len() < OUTPUT_BYTES_MAX {
             context.waker().wake_by_ref();
+        } else if protocol.has_unsent() {
+            blockage.begin();
         }
         Ok(())
     }

@@ -118,6 +118,10 @@ impl Requests {
         }
     }
 
+    pub fn session(&self) -> Option<&Session> {
+        if let Service::Open(session, _) = &self.service { Some(session) } else { None }
+    }
+
     /// Empties `mail`. What is for a request that has ended is dropped.
     pub fn deliver(
         &mut self,

@@ -21,6 +21,8 @@ struct Node {
     bells: Arc<FeedBells>,
     notices: Mutex<usize>,
     calls: Mutex<usize>,
+    /// While this is set, the feed is far behind, and each call takes 50 ms. It notes what each has asked for.
+    paces: Mutex<Option<Vec<ReaderPace>>>,
 }
 
 fn member() -> MemberId {
@@ -41,10 +43,31 @@ fn notice() -> Notice {
     Notice { account, hold, cutoff: CutoffNumber(1), by_operator: false }
 }
 
+/// The cursor of each page is its number.
+fn numbered_pages(after: &Cursor, count: u16) -> Reply {
+    let page = |number: u32| {
+        let (notices, postings, next) = (vec![notice()], Vec::new(), Cursor(number.to_string()));
+        let page =
+            FeedPage { notices, postings, next, more: true, complete_through: CutoffNumber(0) };
+        Reply::Feed(page.into())
+    };
+    Reply::Batch((after.0.parse().unwrap_or(0) + 1..).take(count.into()).map(page).collect())
+}
+
 impl Backend for Node {
     fn submit(&self, _: Caller, calls: Vec<(Call, Responder)>) {
-        for (_, responder) in calls {
+        for (call, responder) in calls {
             *self.calls.lock().unwrap() += 1;
+            if let (Some(paces), Call::LiveFeed(query, pace)) =
+                (&mut *self.paces.lock().unwrap(), call)
+            {
+                paces.push(pace);
+                tokio::spawn(async move {
+                    sleep(Duration::from_millis(50)).await;
+                    responder.send(numbered_pages(&query.after, pace.pages));
+                });
+                continue;
+            }
             responder.send(Reply::Feed(Box::new(FeedPage {
                 notices: vec![notice(); std::mem::take(&mut self.notices.lock().unwrap())],
                 postings: Vec::new(),
@@ -85,12 +108,45 @@ impl Node {
     }
 
     fn follow(self: &Arc<Self>) -> impl Stream<Item = Reply> + use<> {
+        follow(self.session(), FeedQuery { member: member(), after: Cursor::default(), limit: 9 })
+    }
+
+    fn session(self: &Arc<Self>) -> Session {
         let directory = tempfile::TempDir::new().unwrap();
         let policy = Arc::new(config::PolicyFile::open(directory.path()).unwrap());
         let serial = serde_json::from_value(format!("{:032}", 1).into()).unwrap();
-        let session = Session::of_node(&Callers::new(policy, 16_384, 512), serial, self.clone());
-        follow(session, FeedQuery { member: member(), after: Cursor::default(), limit: 9 })
+        Session::of_node(&Callers::new(policy, 16_384, 512), serial, self.clone())
     }
+}
+
+/// Reads 1,000 pages of a feed that is far behind. The connection waits this long for the reader after each.
+/// Returns what the calls have asked for.
+async fn catch_up(blocked_for: Duration) -> Vec<ReaderPace> {
+    let node = Arc::new(Node { paces: Some(Vec::new()).into(), ..Node::default() });
+    let session = node.session();
+    let query = FeedQuery { member: member(), after: Cursor::default(), limit: 1_000 };
+    let mut pages = pin!(follow(session.clone(), query));
+    for number in 1..=1_000 {
+        let page = pages.next().await;
+        assert!(matches!(page, Some(Reply::Feed(page)) if page.next.0 == number.to_string()));
+        sleep(blocked_for).await;
+        session.blocked.add(blocked_for);
+    }
+    node.paces.lock().unwrap().take().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prompt_reader_that_is_behind_gets_many_pages_for_each_call() {
+    let paces = catch_up(Duration::from_millis(1)).await;
+    assert!(paces.len() < 70, "it took {} calls", paces.len());
+    assert_eq!(paces[0], ReaderPace { pages: 1, is_prompt: false });
+    assert_eq!(paces.last(), Some(&ReaderPace { pages: 16, is_prompt: true }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_gets_few_pages_ahead_and_never_counts_as_prompt() {
+    let paces = catch_up(Duration::from_millis(100)).await;
+    assert!(paces.iter().all(|pace| pace.pages <= 4 && !pace.is_prompt), "{paces:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,6 +20,8 @@ const CEILING_BYTES: usize = 256 << 20;
 const FLOOR_BYTES: usize = 1 << 20;
 const RESERVE_BYTES: usize = 256 << 20;
 const TOTAL_BYTES_MAX: usize = POOL_BYTES + RESERVE_BYTES;
+/// A member gets pages of its live feeds ahead of time only while it holds less than this.
+const READ_AHEAD_BYTES_MAX: usize = 16 << 20;
 /// The most that a member may hold beyond its budget. Refusals need memory too, and so do the replies
 /// to calls that were admitted earlier.
 const GRACE_BYTES_MAX: usize = 64 << 20;
@@ -65,6 +67,12 @@ impl Budget {
         let before = self.held.fetch_sub(bytes, Relaxed);
         self.pool.all.fetch_sub(pooled(before) - pooled(before - bytes), Relaxed);
         self.pool.reserved.fetch_sub(reserved(before) - reserved(before - bytes), Relaxed);
+    }
+
+    /// Whether there is so much room that memory may be spent on speed alone.
+    pub(super) fn has_plenty(&self) -> bool {
+        self.held.load(Relaxed) < READ_AHEAD_BYTES_MAX
+            && self.pool.all.load(Relaxed) < POOL_BYTES / 2
     }
 
     pub(super) fn standing(&self) -> Standing {

@@ -38,6 +38,32 @@ fn size_of_lines(lines: &[Line]) -> usize {
     size_of_val(lines) + details * size_of::<PostingDetail>()
 }
 
+fn size_of_lists(reply: &Reply) -> usize {
+    match reply {
+        Reply::Feed(page) => {
+            size_of_lines(&page.postings) + size_of_val(&page.notices[..]) + page.next.0.len()
+        }
+        Reply::Statement(page) => size_of_lines(&page.postings),
+        Reply::Member(reply) => match &**reply {
+            MemberReply::Accounts(list) => size_of_val(&list.accounts[..]),
+            MemberReply::Declines(list) => size_of_val(&list.declines[..]),
+            MemberReply::Holds(list) => size_of_val(&list.holds[..]),
+            _ => 0,
+        },
+        Reply::Payment(reply) => match &**reply {
+            PaymentReply::History(history) => size_of_val(&history.steps[..]),
+            _ => 0,
+        },
+        Reply::Members(list) => list.members.len() * size_of::<ledger::LivePosition>(),
+        Reply::Cutoffs(cutoffs) => cutoffs.len() * CUTOFF_BYTES,
+        Reply::Batch(replies) => {
+            size_of_val(&replies[..]) + replies.iter().map(size_of_lists).sum::<usize>()
+        }
+        Reply::Status(it) => (it.nodes.len() + it.partitions.len()) * STATUS_ROW_BYTES,
+        _ => 0,
+    }
+}
+
 /// What one connection holds.
 #[derive(Debug, Default)]
 pub(crate) struct Memory {
@@ -69,6 +95,11 @@ impl Memory {
         self.budget.as_ref().is_none_or(|budget| budget.standing() == Standing::Within)
     }
 
+    /// Whether a live feed may keep pages in readiness for its reader.
+    pub fn has_plenty(&self) -> bool {
+        self.budget.as_ref().is_none_or(|budget| budget.has_plenty())
+    }
+
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
         let charge = Charge { memory: self.clone(), bytes: 0.into() };
         charge.add(bytes);
@@ -76,28 +107,7 @@ impl Memory {
     }
 
     pub fn charge_for_reply(self: &Arc<Self>, reply: &Reply) -> Charge {
-        let lists = match reply {
-            Reply::Feed(page) => {
-                size_of_lines(&page.postings) + size_of_val(&page.notices[..]) + page.next.0.len()
-            }
-            Reply::Statement(page) => size_of_lines(&page.postings),
-            Reply::Member(reply) => match &**reply {
-                MemberReply::Accounts(list) => size_of_val(&list.accounts[..]),
-                MemberReply::Declines(list) => size_of_val(&list.declines[..]),
-                MemberReply::Holds(list) => size_of_val(&list.holds[..]),
-                _ => 0,
-            },
-            Reply::Payment(reply) => match &**reply {
-                PaymentReply::History(history) => size_of_val(&history.steps[..]),
-                _ => 0,
-            },
-            Reply::Members(list) => list.members.len() * size_of::<ledger::LivePosition>(),
-            Reply::Cutoffs(cutoffs) => cutoffs.len() * CUTOFF_BYTES,
-            Reply::Batch(replies) => size_of_val(&replies[..]),
-            Reply::Status(it) => (it.nodes.len() + it.partitions.len()) * STATUS_ROW_BYTES,
-            _ => 0,
-        };
-        self.charge(REPLY_BYTES + lists)
+        self.charge(REPLY_BYTES + size_of_lists(reply))
     }
 
     /// Returns once the connection must be closed, with the reason.

@@ -320,7 +320,7 @@ impl State {
                     desk.behaviour = Behaviour::BelieveInLeader;
                     responder.send(self.book.lock().unwrap().answer(caller, call))
                 }
-                (_, Call::Feed(query) | Call::LiveFeed(query)) => {
+                (_, Call::Feed(query) | Call::LiveFeed(query, _)) => {
                     responder.send(self.feed_page(&query))
                 }
                 (_, Call::Audit { .. }) => responder.send(Reply::Audit(Vec::new())),

@@ -209,7 +209,7 @@ fn a_lookup_or_a_scan_that_has_waited_too_long_is_reported_and_not_made() {
         let scan = Scan::Feed(books.ledger.plan_feed(request).unwrap());
         let read = ArchiveRead { partition: PARTITION, origin: CallRef(0), member, live };
         let done = at_once(Job::ReadArchive(vec![(read, scan).into()]));
-        assert!(matches!(&done, Done::ArchiveRead(it) if it[0].1.is_none()), "{done:?}");
+        assert!(matches!(&done, Done::ArchiveRead(it) if it[0].result().is_none()), "{done:?}");
     }
 }
 
@@ -236,7 +236,7 @@ fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
             (read, Scan::Feed(books.ledger.plan_feed(request).unwrap())).into(),
         ]);
         let Done::ArchiveRead(done) = machine.run(job) else { panic!("another job was done") };
-        let ScanResult::Feed(excerpt) = done.open().remove(0).1? else { panic!("it is no feed") };
+        let ScanResult::Feed(excerpt) = done[0].result()? else { panic!("it is no feed") };
         Some(excerpt.items.len())
     };
     assert_eq!(postings_read(), Some(800));

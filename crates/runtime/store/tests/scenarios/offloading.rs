@@ -175,7 +175,7 @@ impl Sites {
 
     fn scan(&self, job: Job) -> Option<ScanResult> {
         let Done::ArchiveRead(done) = self.machine.run(job) else { panic!("another job was done") };
-        done[0].1.clone()
+        done[0].result().cloned()
     }
 
     /// Reads as many pages as it takes, because those of old records may be cut short.
@@ -325,7 +325,7 @@ fn stores_that_hang_delay_only_the_reads_of_old_records() {
     for _ in 0..2 * CALLS {
         match sites.machine.next().unwrap() {
             Done::LookedUp(done) => assert_eq!(done[0].1, LookupResult::Unreachable),
-            Done::ArchiveRead(done) => assert!(done[0].1.is_none()),
+            Done::ArchiveRead(done) => assert!(done[0].result().is_none()),
             other => panic!("{other:?}"),
         }
     }

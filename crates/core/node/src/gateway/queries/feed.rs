@@ -1,4 +1,5 @@
-//! A page of a member's feed, gathered from the nearest replica of every partition.
+//! A page of a member's feed, gathered from the nearest replica of every partition. The call of a live feed that
+//! is behind gathers many pages at once, so that the time that a call takes does not limit how fast it catches up.
 //!
 //! Invariant: each partition's cursor advances by exactly the postings that go into the page. No
 //! posting is therefore skipped or repeated, whichever replicas respond, and even if only part of a
@@ -20,24 +21,27 @@
 //! seen nothing would end the wait with its second page.
 
 mod live;
-
-use std::mem;
+mod pages;
 
 use ledger::{
-    CallRef, CutoffNumber, FeedCursor, FeedItem, FeedRequest, FeedScanResult, Line, MemberId,
-    Notice, PartitionId, Placement, ScanResult,
+    CallRef, CutoffNumber, FeedCursor, FeedRequest, FeedScanResult, MemberId, PartitionId,
+    Placement, ScanResult,
 };
 use replication::{NodeId, Proof};
 use serde::Serialize;
-use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply, RetryReason};
+use service::{BadCursor, Caller, FeedPage, FeedQuery, PAGE_MAX, ReaderPace, Reply, RetryReason};
 
 pub(in crate::gateway) use self::live::LiveFeeds;
+use self::pages::Gathered;
 use super::HistoryQuery;
 use super::cursor::CursorCodec;
 use crate::gateway::Outbox;
 use crate::message::{Query, Request, Response};
 use crate::outbox::Source;
 use crate::resumption::Service;
+
+/// The most items that another machine is asked for at once. They share a link with the logs.
+const REMOTE_SHARE_MAX: u16 = 4 * PAGE_MAX;
 
 #[derive(Serialize)]
 pub(in crate::gateway) struct Feed {
@@ -57,14 +61,18 @@ pub(in crate::gateway) struct Feed {
     /// The highest `complete_through` that the reader has been given, which its cursor holds too.
     completed: CutoffNumber,
     stages: Vec<Stage>,
-    notices: Vec<Notice>,
-    postings: Vec<Line>,
-    /// How many more postings and notices fit in the page.
+    /// How many items each partition has after the cursor, where the gateway knows that.
+    backlogs: Vec<Option<u64>>,
+    /// It has check values of its own, or each response would make the gateway read all the earlier ones again.
+    #[serde(skip)]
+    gathered: Gathered,
+    /// How many postings and notices fit in a page, and how many more in the reply.
+    limit: u16,
     room: u16,
     /// How often the gateway has started the query. More than once means that the scans are slow.
     starts: u32,
-    /// See [`service::Call::LiveFeed`].
-    is_live: bool,
+    /// It is `None` unless this is a [`service::Call::LiveFeed`].
+    pace: Option<ReaderPace>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -110,74 +118,108 @@ impl Feed {
             places,
             completed,
             stages: vec![Stage::Asked; partitions],
-            notices: Vec::new(),
-            postings: Vec::new(),
+            backlogs: vec![None; partitions],
+            gathered: Gathered::default(),
+            limit,
             room: limit,
             starts: 0,
-            is_live: false,
+            pace: None,
         })
     }
 
-    pub fn live(self) -> Self {
-        Self { is_live: true, ..self }
+    pub fn live(self, pace: ReaderPace) -> Self {
+        let room = self.limit.saturating_mul(pace.pages).min(ReaderPace::ITEMS_MAX).max(self.limit);
+        Self { pace: Some(pace), room, ..self }
     }
 
-    /// Takes what the gateway has in memory, and returns the page unless some partition must be scanned.
-    ///
-    /// Each partition first gets an equal share of the page, so that none falls behind the others.
+    /// Takes what the gateway has in memory, and returns the reply unless some partition must be scanned.
     pub fn read_tails(&mut self, tails: &mut LiveFeeds, outbox: &mut Outbox) -> Option<Reply> {
-        let (member, completed, partitions) =
-            (self.member, self.completed, self.stages.len() as u16);
-        for (stage, share) in
-            [(Stage::Asked, self.room.div_ceil(partitions)), (Stage::HasMore, u16::MAX)]
-        {
-            for partition in (0..partitions).map(PartitionId) {
-                let (after, room) = (self.places[partition.index()], self.room);
-                let request = FeedRequest { member, after, completed, room, share };
-                if self.stages[partition.index()] == stage
-                    && let Some(result) = tails.read(partition, request, &outbox.view)
-                {
-                    self.stages[partition.index()] = Stage::Asked;
-                    self.take(result);
-                }
+        let (member, completed) = (self.member, self.completed);
+        for partition in self.asked() {
+            let after = self.places[partition.index()];
+            self.backlogs[partition.index()] = tails.items_after(partition, member, after);
+        }
+        for (partition, share) in self.shares() {
+            let (after, room) = (self.places[partition.index()], self.room);
+            let request = FeedRequest { member, after, completed, room, share };
+            if let Some(result) = tails.read(partition, request, &outbox.view) {
+                self.take(result);
             }
         }
-        (!self.stages.contains(&Stage::Asked)).then(|| self.page(outbox))
+        (!self.stages.contains(&Stage::Asked)).then(|| self.reply(outbox))
     }
 
-    fn page(&mut self, outbox: &mut Outbox) -> Reply {
+    fn asked(&self) -> Vec<PartitionId> {
+        let stages = (0..).map(PartitionId).zip(&self.stages);
+        stages.filter(|&(_, &stage)| stage == Stage::Asked).map(|(it, _)| it).collect()
+    }
+
+    /// Divides the room among the partitions that have yet to answer, in proportion to their backlogs.
+    ///
+    /// They then all catch up together. With equal shares, the partition of a hot account would stay behind
+    /// until the others had finished, and its holds would expire while newer ones were being shown.
+    fn shares(&self) -> Vec<(PartitionId, u16)> {
+        let asked = self.asked();
+        let known = || asked.iter().filter_map(|it| self.backlogs[it.index()]);
+        let usual = known().sum::<u64>().checked_div(known().count() as u64).unwrap_or(0).max(1);
+        let weight = |partition: PartitionId| self.backlogs[partition.index()].unwrap_or(usual);
+        let total = asked.iter().map(|&it| weight(it)).sum::<u64>().max(1);
+        let share = |it| (u64::from(self.room) * weight(it)).div_ceil(total).max(1) as u16;
+        asked.iter().map(|&it| (it, share(it).min(self.room))).collect()
+    }
+
+    fn reply(&mut self, outbox: &mut Outbox) -> Reply {
         let service = outbox.view.service;
         if service != Service::Full && self.is_of_this_ledger && self.is_from_its_member {
             outbox.followers.push(self.member);
         }
         let names_ledger = self.is_of_this_ledger || service != Service::FeedsOnly;
         let issuer = if names_ledger { self.ledger } else { !self.ledger };
-        let complete_through = self.complete_through();
-        let completed = self.completed.max(complete_through.unwrap_or_default());
-        Reply::Feed(Box::new(FeedPage {
-            notices: mem::take(&mut self.notices),
-            postings: mem::take(&mut self.postings),
-            next: self.codec.encode(&(issuer, completed, &self.places)),
-            more: complete_through.is_none(),
-            complete_through: complete_through.unwrap_or_default(),
-        }))
+        let mut places = self.first_places.clone();
+        let mut items = std::mem::take(&mut self.gathered).into_pages(self.limit);
+        let mut pages = Vec::new();
+        loop {
+            let (notices, postings) = items.next_page(&mut places);
+            // Only the last page can complete a cut-off. A reader that stopped after an earlier one would
+            // otherwise take the day for finished.
+            let complete_through = self.complete_through().filter(|_| items.is_empty());
+            let completed = self.completed.max(complete_through.unwrap_or_default());
+            pages.push(Reply::Feed(Box::new(FeedPage {
+                notices,
+                postings,
+                next: self.codec.encode(&(issuer, completed, &places)),
+                more: complete_through.is_none(),
+                complete_through: complete_through.unwrap_or_default(),
+            })));
+            if items.is_empty() {
+                break;
+            }
+        }
+        assert!(places == self.places, "this node's memory is corrupt");
+        if pages.len() == 1 { pages.remove(0) } else { Reply::Batch(pages) }
     }
 
     fn ask(&self, origin: CallRef, outbox: &mut Outbox) {
-        let asked = || {
-            (0..).map(PartitionId).zip(&self.stages).filter(|&(_, &stage)| stage == Stage::Asked)
-        };
-        let Self { member, completed, room, .. } = *self;
-        let share = room.div_ceil(asked().count() as u16);
-        for (partition, _) in asked() {
+        let Self { member, completed, .. } = *self;
+        for (partition, share) in self.shares() {
+            // A call that is started again goes to another machine, and may only repeat work that is under way.
+            let share = match outbox.view.is_local[partition.index()] {
+                _ if self.starts > 1 => share.min(PAGE_MAX),
+                false => share.min(REMOTE_SHARE_MAX),
+                true => share,
+            };
+            // A partition whose backlog is not known may send a whole page, if that is all that it has.
+            let room = match self.backlogs[partition.index()] {
+                None => share.max(self.room.min(self.limit)),
+                Some(_) => share,
+            };
             let after = self.places[partition.index()];
             let request = FeedRequest { member, after, completed, room, share };
-            let request =
-                Request { origin, after: None, query: Query::Feed(request, self.is_live) };
+            let query = Query::Feed(request, self.pace.is_some());
             let source = Source::of_scan(self.starts);
             let refused_by = self.refused_by[partition.index()];
             let source = refused_by.map_or(source, |replica| source.other_than(replica));
-            outbox.send_request_to(source, partition, request);
+            outbox.send_request_to(source, partition, Request { origin, after: None, query });
         }
     }
 
@@ -212,7 +254,7 @@ impl Feed {
 
     fn take(
         &mut self,
-        FeedScanResult { partition, after, items, complete_through }: FeedScanResult,
+        FeedScanResult { partition, after, mut items, complete_through }: FeedScanResult,
     ) {
         let (place, stage) =
             (&mut self.places[partition.index()], &mut self.stages[partition.index()]);
@@ -221,16 +263,10 @@ impl Feed {
             return;
         }
         let complete_through = complete_through.filter(|_| items.len() <= self.room.into());
-        for item in items.into_iter().take(self.room.into()) {
-            place.pass(&item);
-            self.room -= 1;
-            match item {
-                FeedItem::Posting(line) => self.postings.push(line),
-                FeedItem::Notice(notice, by_operator) => {
-                    self.notices.push(Notice { by_operator, ..*notice })
-                }
-            }
-        }
+        items.truncate(self.room.into());
+        items.iter().for_each(|item| place.pass(item));
+        self.room -= items.len() as u16;
+        self.gathered.add(partition, items);
         *stage = complete_through.map_or(Stage::HasMore, Stage::CompleteThrough);
     }
 
@@ -270,9 +306,9 @@ impl HistoryQuery for Feed {
             return None;
         }
         // A slow page goes out before it is full. If it missed its deadline, its scans would have been
-        // wasted, and so would those of every retry.
-        let is_empty = self.postings.is_empty() && self.notices.is_empty();
-        let is_enough = self.room == 0 || (self.starts > 1 && !is_empty);
+        // wasted, and so would those of every retry. A follower asks again at once, so it waits for nothing.
+        let is_urgent = self.starts > 1 || self.pace.is_some();
+        let is_enough = self.room == 0 || (is_urgent && !self.gathered.is_empty());
         if !is_enough && self.complete_through().is_none() {
             self.stages
                 .iter_mut()
@@ -281,7 +317,7 @@ impl HistoryQuery for Feed {
             self.ask(origin, outbox);
             return None;
         }
-        Some(self.page(outbox))
+        Some(self.reply(outbox))
     }
 }
 
@@ -297,6 +333,7 @@ mod proof_tests;
 
 #[cfg(test)]
 mod tests {
+    use ledger::FeedItem;
     use service::Cursor;
 
     use super::*;

@@ -1,6 +1,6 @@
 //! What a gateway keeps for live feeds: the newest records of this node's replicas, and whom to wake for them.
 //!
-//! A follower makes one call for each page, so every page passes all the checks of a call, and a follower that does
+//! A follower gets its pages by making calls, so every page passes all the checks of a call, and a follower that does
 //! not read costs nothing. Between two calls it waits for [`Effect::FeedsGrew`], and the next is answered from memory.
 //!
 //! Invariant: after a page that says there is no more, its member is woken when there is. If any part of that page
@@ -8,7 +8,9 @@
 
 use std::mem;
 
-use ledger::{FeedNews, FeedRequest, FeedScanResult, FeedTail, MemberId, PartitionId, Placement};
+use ledger::{
+    FeedCursor, FeedNews, FeedRequest, FeedScanResult, FeedTail, MemberId, PartitionId, Placement,
+};
 
 use crate::gateway_handover::GatewayView;
 use crate::{Bounds, Effect, Time};
@@ -58,6 +60,15 @@ impl LiveFeeds {
             self.woken.dedup();
             effects.push(Effect::FeedsGrew(mem::take(&mut self.woken)));
         }
+    }
+
+    pub(super) fn items_after(
+        &self,
+        partition: PartitionId,
+        member: MemberId,
+        after: FeedCursor,
+    ) -> Option<u64> {
+        self.tails[partition.index()].items_after(member, after)
     }
 
     /// A tail serves only while its replica is the one that answers here. News that a feed is followed can come

@@ -1,5 +1,6 @@
 //! Which refusals of a cursor prove a loss.
 
+use ledger::FeedItem;
 use service::Cursor;
 
 use super::*;
