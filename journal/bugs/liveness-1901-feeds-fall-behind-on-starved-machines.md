@@ -1,6 +1,6 @@
 # liveness-1901: Feeds fall behind on starved machines, and prompt holds expire
 
-**Status:** Open. The cause is not traced, and no test reproduces it. No answer was wrong.
+**Status:** Fixed as [liveness-2120](liveness-2120-a-feed-that-fell-behind-stayed-behind.md), which traced the cause below on one machine. The runs on separate machines have not been repeated. No answer was wrong.
 
 **Found by:** [Runs 8 and 12 on separate machines](../reports/1900-payments-on-separate-machines.md#a-sites-return), at `6b0b29d6`.
 

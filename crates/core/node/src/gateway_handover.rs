@@ -10,13 +10,14 @@
 //!
 //! A batch that is not urgent wakes no thread, and is taken with the next one that is.
 
-use ledger::{ArchiveOffset, CallRef, FeedNews, MemberId, PartitionId};
+use ledger::{ArchiveOffset, CallRef, FeedNews, MemberId, PartitionId, Timestamp};
 use replication::{Proof, Route};
 use service::Reply;
 use smallvec::SmallVec;
 
 use crate::clocks::Doubt;
 use crate::handover::{Question, Round};
+use crate::late_feeds::LateFeeds;
 use crate::message::{Finding, Response};
 use crate::offer::Offer;
 use crate::outbox::Errand;
@@ -92,6 +93,7 @@ pub(crate) struct GatewayView {
     pub is_local: SmallVec<[bool; 8]>,
     pub service: Service,
     pub doubt: Option<Doubt>,
+    pub late_feeds: Option<LateFeeds>,
     pub is_apart: bool,
     pub is_out_of_space: bool,
     pub is_isolated: bool,
@@ -123,6 +125,17 @@ impl FromGateway {
     }
 }
 
+/// How far a reader has got in its feed. A further place compares as greater.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) enum ReaderPlace {
+    /// Its last pages began with an item of this time, and there is more. See [`service::ReaderPace::is_prompt`].
+    Behind {
+        oldest: Timestamp,
+        is_prompt: bool,
+    },
+    Current,
+}
+
 /// What execution passes on to replication.
 #[derive(Debug)]
 pub(crate) enum GatewayOrder {
@@ -130,6 +143,8 @@ pub(crate) enum GatewayOrder {
     ProveLoss(Proof),
     /// See [`crate::resumption::Resumption::hear_follower`]. Execution keeps this one.
     HearFollower(MemberId),
+    /// How far members' own readers have got since the last such order. Execution keeps this one too.
+    NoteReaders(Vec<(MemberId, ReaderPlace)>),
     /// An input that was given to the gateway, which takes no other until it has been answered.
     Input(Input),
 }

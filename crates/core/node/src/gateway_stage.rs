@@ -19,6 +19,9 @@ use crate::{CallId, CheckValue, Config, Effect, Input, Sealed, Time};
 /// It must not wait. The offset has the meaning of [`crate::disk::LookupResult::AbsentBelow`].
 pub type RuleOut<'a> = &'a dyn Fn(PartitionId, StepKey) -> Option<ArchiveOffset>;
 
+/// How often execution is told how far the feeds' readers have got.
+const READERS_NOTED_EVERY: Time = Time::from_millis(100);
+
 pub struct GatewayStage {
     config: Config,
     gateway: Gateway,
@@ -32,6 +35,7 @@ pub struct GatewayStage {
     has_proved_a_loss: bool,
     viewed_at: Time,
     ticked_at: Time,
+    readers_noted_at: Time,
     /// What execution has handed over, and what waits for a poll by a recent view.
     responses: Vec<(CallRef, Response, CheckValue)>,
     news: Vec<GatewayNews>,
@@ -57,6 +61,7 @@ impl GatewayStage {
             has_proved_a_loss: false,
             viewed_at: now,
             ticked_at: now,
+            readers_noted_at: now,
             responses: Vec::new(),
             news: Vec::new(),
             offers: Vec::new(),
@@ -167,6 +172,15 @@ impl GatewayStage {
         self.follow_evidence();
         self.gateway.start_waiting_calls(&self.config, &mut self.outbox);
         self.look_offers_up(rule_out);
+        self.note_readers();
+    }
+
+    fn note_readers(&mut self) {
+        let Outbox { readers, now, .. } = &mut self.outbox;
+        if !readers.is_empty() && *now >= self.readers_noted_at + READERS_NOTED_EVERY {
+            self.readers_noted_at = *now;
+            self.orders.push(GatewayOrder::NoteReaders(mem::take(readers).into_iter().collect()));
+        }
     }
 
     fn hear(&mut self, news: GatewayNews) {

@@ -16,6 +16,8 @@ use serde::Serialize;
 use service::Caller;
 
 use crate::clocks::Doubt;
+use crate::late_feeds::LateFeeds;
+use crate::message::Response;
 
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Offer {
@@ -123,6 +125,17 @@ impl<'a, Ledgers: Fn(PartitionId) -> Option<&'a Partition>> Checks<'a, Ledgers> 
         };
         // What was just read may be corrupt. The next poll halts the node.
         (!home.is_corrupt()).then_some(command)
+    }
+
+    /// The response to a new hold whose payee's feed is too late, or may be. Refusing it here costs
+    /// execution least, which matters because feeds are late when the node is busy.
+    pub fn objection(&self, command: &Command, late: &LateFeeds) -> Option<Response> {
+        let hold = late.at_risk(command)?;
+        let Some(ledger) = (self.ledgers)(self.placement.of_account(hold.payee)) else {
+            return Some(Response::OfferDeclined);
+        };
+        let owner = ledger.account(hold.payee).map(|it| it.member);
+        late.refuses(hold, owner).then_some(Response::OfferRefused)
     }
 
     /// Returns the partition, if its replica here shows that the caller may act for the account.

@@ -183,6 +183,7 @@ pub(crate) fn status(
         out_of_space: false,
         lost_ledger: None,
         unconfirmed: Default::default(),
+        late_feeds: Default::default(),
         has_caps: false,
         admits_followers: false,
         standby: None,

@@ -50,6 +50,11 @@ pub struct Status {
     pub unconfirmed: Unconfirmed,
     #[serde(default)]
     pub holds: OpenHolds,
+    /// The members whose live feeds wait for the ledger, each with the milliseconds by which it is behind. A new hold
+    /// for one of them gets `retry` if that is over a quarter of the hold's time. A member is shown only itself.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schemars(with = "BTreeMap<String, u64>")]
+    pub late_feeds: BTreeMap<u16, u64>,
     /// Whether any member has a net debit cap, by the reporting node's replicas. Only that node's metrics use it.
     #[serde(skip)]
     pub has_caps: bool,
@@ -148,6 +153,30 @@ impl Status {
 
     /// How the line of `waiting_for` begins that says that no synchronized clock confirms the time.
     pub const UNSYNCHRONIZED: &str = "the clocks to be synchronized";
+
+    /// Sets [`Self::late_feeds`], and the line of `waiting_for` that names the latest of them.
+    pub fn set_late_feeds(&mut self, lags_ms: BTreeMap<u16, u64>) {
+        const LINE_BEGINS: &str = "the live feed of member";
+        self.waiting_for.retain(|line| !line.starts_with(LINE_BEGINS));
+        if let Some((member, &lag_ms)) = lags_ms.iter().max_by_key(|&(_, lag_ms)| lag_ms) {
+            let seconds = lag_ms as f64 / 1e3;
+            let others = match lags_ms.len() - 1 {
+                0 => String::new(),
+                count => format!(", and those of {count} more"),
+            };
+            self.waiting_for.push(format!(
+                "{LINE_BEGINS} {member}, which is {seconds:.1} s behind{others}; holds that would be seen too late get `retry`"
+            ));
+        }
+        self.late_feeds = lags_ms;
+    }
+
+    /// Removes what names any other member.
+    pub fn hide_members_other_than(&mut self, member: u16) {
+        self.unconfirmed.members.retain(|&other| other == member);
+        let own = self.late_feeds.get(&member).map(|&lag_ms| (member, lag_ms));
+        self.set_late_feeds(own.into_iter().collect());
+    }
 
     /// Whether the ledger has lost a history, and no recovery has announced that. Only those lines have this word.
     pub fn tells_of_a_loss(&self) -> bool {

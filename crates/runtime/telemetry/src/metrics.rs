@@ -96,6 +96,11 @@ impl Gauges {
             status.holds.overdue_ms as f64 / 1e3,
         );
         self.one(
+            "feed_lag_seconds",
+            "How far the latest live feed is behind, of those that wait for the ledger.",
+            status.late_feeds.values().max().map_or(0.0, |&ms| ms as f64 / 1e3),
+        );
+        self.one(
             "grant_number",
             "The latest grant's number, which increases with each grant.",
             status.grant_number as f64,

@@ -119,6 +119,7 @@ mod tests {
                 protection: None,
                 lost_ledger: None,
                 unconfirmed: Default::default(),
+                late_feeds: Default::default(),
                 has_caps: false,
                 admits_followers: false,
                 holds: Default::default(),

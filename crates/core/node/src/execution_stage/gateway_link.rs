@@ -2,13 +2,16 @@
 
 use std::mem;
 
-use ledger::{ArchiveOffset, StepKey};
+use ledger::{ArchiveOffset, MemberId, Rules, StepKey};
 use replication::Location;
 
 use super::ExecutionStage;
-use crate::gateway_handover::{FromGateway, GatewayNews, GatewayOrder, GatewayView, ToGateway};
+use crate::gateway_handover::{
+    FromGateway, GatewayNews, GatewayOrder, GatewayView, ReaderPlace, ToGateway,
+};
 use crate::handover::{HAND_OVER_EVERY, Order, Round};
-use crate::message::{Query, Response};
+use crate::late_feeds::FeedWatch;
+use crate::message::{FeedPlace, Query, Response};
 use crate::offer::{Checks, Offer};
 use crate::outbox::Staged;
 use crate::resumption::Service;
@@ -50,11 +53,30 @@ impl ExecutionStage {
                 GatewayOrder::Ask(call, it) => self.replicator.order(Order::Ask(call, it)),
                 GatewayOrder::ProveLoss(proof) => self.prove_loss(proof),
                 GatewayOrder::HearFollower(member) => self.resumption.hear_follower(member, now),
+                GatewayOrder::NoteReaders(readers) => self.announce_readers(readers),
                 GatewayOrder::Input(input) => self.replicator.order(Order::Input(input)),
             }
         }
         self.take_offers(&batch.offers);
         batch.errands.into_iter().for_each(|errand| self.outbox.run(errand));
+    }
+
+    /// An older release cannot read the report. And without the others' reports, this node would take
+    /// a replay for a member's only feed. So no hold is refused until the ledger has switched.
+    fn announce_readers(&mut self, readers: Vec<(MemberId, ReaderPlace)>) {
+        if self.known_rules() < Some(Rules::V10) {
+            return;
+        }
+        let now = self.ledger_time();
+        let place = |reader| match reader {
+            ReaderPlace::Current => FeedPlace { reached: now, lag_ms: 0 },
+            ReaderPlace::Behind { oldest, is_prompt } => {
+                let lag_ms = if is_prompt { now.0.saturating_sub(oldest.0) } else { 0 };
+                FeedPlace { reached: oldest, lag_ms }
+            }
+        };
+        let places = readers.into_iter().map(|(member, reader)| (member, place(reader))).collect();
+        FeedWatch::announce(places, self.replicator.topology(), &mut self.outbox);
     }
 
     /// Returns the batch for the gateway, if there is one. Call it after each poll that has not halted.
@@ -116,6 +138,7 @@ impl ExecutionStage {
             is_local: outbox.nearest.iter().map(|&it| it == Some(outbox.me)).collect(),
             service: self.service(),
             doubt: outbox.doubt,
+            late_feeds: self.feed_watch.late().cloned(),
             is_apart: outbox.is_apart,
             is_out_of_space: outbox.is_out_of_space,
             is_isolated: replicator.is_isolated(),
@@ -139,18 +162,24 @@ impl ExecutionStage {
         }
         let is_open =
             self.service() == Service::Full && !self.outbox.is_out_of_space && !self.is_deaf();
-        let Self { replicas, config, outbox, .. } = self;
+        let Self { replicas, config, outbox, feed_watch, .. } = self;
         let ledgers = |partition| Some(replicas.get(&partition)?.ledger());
         let checks = Checks { ledgers, placement: &config.placement, doubt: outbox.doubt };
         for (offer, absent_below) in offers {
             let command =
                 is_open.then(|| checks.command(offer.unchecked(), *absent_below.unchecked()));
             let staged = command.flatten().map(|(log, command)| Staged::new(log, command));
+            let objection = staged
+                .as_ref()
+                .zip(feed_watch.late())
+                .and_then(|(staged, late)| checks.objection(&staged.command, late));
             // The seals are checked only now that the command has a check value of its own.
             let (origin, _) = (offer.origin, absent_below.open());
-            match staged {
-                Some(staged) => outbox.log_together([staged]),
-                None => outbox.respond(origin, Response::OfferDeclined),
+            match (staged, objection) {
+                (Some(staged), None) => outbox.log_together([staged]),
+                (_, response) => {
+                    outbox.respond(origin, response.unwrap_or(Response::OfferDeclined))
+                }
             }
         }
     }

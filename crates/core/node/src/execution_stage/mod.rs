@@ -20,6 +20,7 @@ pub use self::poll::Scope;
 use crate::clocks::{CachedClocks, Clocks, UncheckedSteps};
 use crate::disk::Checkpoint;
 use crate::exchange::Exchange;
+use crate::late_feeds::FeedWatch;
 use crate::offloader::Offloading;
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
@@ -53,6 +54,7 @@ pub struct ExecutionStage {
     state_transfers: StateTransfers,
     wanted_fetches: Vec<fetches::WantedFetch>,
     reserve: Reserve,
+    feed_watch: FeedWatch,
     offloading: Offloading,
     fallbacks: fallback_tracker::Tracker,
     outbox: Outbox,
@@ -108,6 +110,7 @@ impl ExecutionStage {
             state_transfers: StateTransfers::default(),
             wanted_fetches: Vec::new(),
             reserve: Reserve::default(),
+            feed_watch: FeedWatch::default(),
             offloading: Offloading::new(),
             fallbacks: fallback_tracker::Tracker::new(config.placement.all().count()),
             outbox: Outbox::new(config.me, incarnation, config.placement.all().count(), now),
@@ -130,6 +133,7 @@ impl ExecutionStage {
             let serves_feeds = self.is_led() && !self.replicator.is_isolated();
             self.resumption.add_to(&mut status, serves_feeds, outbox.now);
         }
+        self.feed_watch.add_to(&mut status);
         self.offloading.add_to(&mut status, topology, outbox.now);
         for ledger in self.replicas.values().map(Replica::ledger) {
             let overdue = ledger.next_expiry().map_or(0, |it| ledger.time().0.saturating_sub(it.0));
@@ -157,6 +161,12 @@ impl ExecutionStage {
     /// The same, or later rules that another node's replica has reported. A machine may hold no replica.
     pub fn known_rules(&self) -> Option<Rules> {
         self.rules().max(self.reported_rules)
+    }
+
+    /// The latest time that a replica here has reached. A machine without replicas goes by its clock.
+    fn ledger_time(&self) -> Timestamp {
+        let times = self.replicas.values().map(|replica| replica.ledger().time());
+        times.max().unwrap_or(self.outbox.wall_clock)
     }
 
     /// The latest epoch that a replica here has finished under the served rules, and whether the two-person rule

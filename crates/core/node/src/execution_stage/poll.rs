@@ -229,6 +229,7 @@ impl ExecutionStage {
         self.clocks.warn_of_skew(self.config.me, self.outbox.now);
         let load = self.utilisation.take_load(self.outbox.now);
         self.review_resumption();
+        self.feed_watch.review(self.ledger_time(), self.outbox.now);
         let service = self.service();
         let Self { replicas, replicator, config, outbox, .. } = self;
         replicas.values_mut().for_each(|replica| {

@@ -32,15 +32,15 @@ pub(super) struct Logging {
     held: Option<Box<Held>>,
 }
 
-/// Commands that the disks have room for only if these reads show them to be replays.
+/// Commands that are logged only if these reads allow it.
 struct Held {
     commands: Vec<Staged>,
     probes: Vec<Probe>,
 }
 
-/// The disks have no room for the commands, and the call must end.
+/// The commands are not logged, and the call must end with this reason.
 #[must_use]
-pub(super) struct NoRoom;
+pub(super) struct Refused(pub RetryReason);
 
 impl Logging {
     pub fn note_start(&mut self) {
@@ -54,7 +54,8 @@ impl Logging {
 
     pub fn note_response(&mut self, response: &Response) {
         // The call has logged nothing else, since that takes responses, and those come after this one.
-        if matches!(response, Response::OfferDeclined) && !self.has_copies {
+        if matches!(response, Response::OfferDeclined | Response::OfferRefused) && !self.has_copies
+        {
             *self = Self::default();
         }
         self.is_logged &= !response.is_of_execution();
@@ -69,25 +70,30 @@ impl Logging {
         origin: CallRef,
         ration: &mut Ration,
         outbox: &mut Outbox,
-    ) -> Result<bool, NoRoom> {
+    ) -> Result<bool, Refused> {
         if self.is_logged || outbox.staged.is_empty() {
             outbox.staged.clear();
             return Ok(false);
         }
+        let mut probes = Vec::new();
         if outbox.view.is_out_of_space {
             match ration.admit(&outbox.staged, outbox.now) {
                 Verdict::Log => {}
                 Verdict::Refuse => {
                     outbox.staged.clear();
-                    return Err(NoRoom);
+                    return Err(Refused(RetryReason::DiskFull));
                 }
-                Verdict::LogIfReplays(probes) => {
-                    probes.iter().for_each(|probe| probe.ask(origin, outbox));
-                    self.held =
-                        Some(Held { commands: mem::take(&mut outbox.staged), probes }.into());
-                    return Ok(false);
-                }
+                Verdict::LogIfReplays(of_replays) => probes = of_replays,
             }
+        }
+        if let Some(late) = &outbox.view.late_feeds {
+            let at_risk = outbox.staged.iter().filter_map(|it| late.at_risk(&it.command));
+            probes.extend(at_risk.map(Probe::PayeeKeepsUp));
+        }
+        if !probes.is_empty() {
+            probes.iter().for_each(|probe| probe.ask(origin, outbox));
+            self.held = Some(Held { commands: mem::take(&mut outbox.staged), probes }.into());
+            return Ok(false);
         }
         self.log(outbox);
         Ok(true)
@@ -99,12 +105,12 @@ impl Logging {
         &mut self,
         response: &Response,
         outbox: &mut Outbox,
-    ) -> Option<Result<bool, NoRoom>> {
+    ) -> Option<Result<bool, Refused>> {
         let Held { commands, probes } = self.held.as_deref_mut()?;
-        let answered = |(place, it): (_, &Probe)| Some((place, it.is_replay(response)?));
-        let (place, is_replay) = probes.iter().enumerate().find_map(answered)?;
-        if !is_replay {
-            return Some(Err(NoRoom));
+        let answered = |(place, it): (_, &Probe)| Some((place, it.allows(response, &outbox.view)?));
+        let (place, allows) = probes.iter().enumerate().find_map(answered)?;
+        if !allows {
+            return Some(Err(Refused(probes[place].reason_to_refuse())));
         }
         probes.swap_remove(place);
         let is_last = probes.is_empty();

@@ -1,12 +1,12 @@
 //! Collects what the gateway's tasks ask of the cluster, and their replies. Execution finds the nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use ledger::{CallRef, Command, MemberId, PartitionId, Placement};
 use replication::{NodeId, Proof};
 
-use crate::gateway_handover::GatewayView;
+use crate::gateway_handover::{GatewayView, ReaderPlace};
 use crate::message::{Query, Request};
 use crate::offer::Offer;
 use crate::outbox::{Errand, Source, Staged};
@@ -21,6 +21,8 @@ pub(crate) struct Outbox {
     pub proof: Option<Proof>,
     /// Likewise the members whose cursors have been accepted while the ledger has not resumed.
     pub followers: Vec<MemberId>,
+    /// Likewise the furthest place that each member's own readers have reached.
+    pub readers: BTreeMap<MemberId, ReaderPlace>,
     /// The commands since the last [`Self::batch_staged`]. The gateway may take a task's out again.
     pub staged: Vec<Staged>,
     pub offers: Vec<Sealed<Offer>>,
@@ -30,8 +32,20 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn new(me: NodeId, placement: Placement, view: GatewayView, now: Time) -> Self {
-        let (followers, staged, offers, errands, effects) = Default::default();
-        Self { me, placement, now, view, proof: None, followers, staged, offers, errands, effects }
+        let (followers, readers, staged, offers, errands, effects) = Default::default();
+        Self {
+            me,
+            placement,
+            now,
+            view,
+            proof: None,
+            followers,
+            readers,
+            staged,
+            offers,
+            errands,
+            effects,
+        }
     }
 
     pub fn log(&mut self, partition: PartitionId, command: Command) {

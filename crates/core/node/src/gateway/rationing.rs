@@ -10,10 +10,12 @@ use ledger::{
     AccountId, AdminAction, CallRef, Change, Command, OwnBlock, PartitionId, Placement,
     ProposalStep,
 };
-use service::NoteClass;
+use service::{NoteClass, RetryReason};
 
 use crate::Time;
 use crate::gateway::Outbox;
+use crate::gateway_handover::GatewayView;
+use crate::late_feeds::HoldAtRisk;
 use crate::message::{Query, Response};
 use crate::outbox::Staged;
 
@@ -42,10 +44,13 @@ enum Growth {
     Unbounded,
 }
 
-/// A read whose answer, once it shows a replay, holds for good: no account goes away, and no revision falls.
+/// A read that decides whether a command is logged.
 pub(super) enum Probe {
+    /// Once one of these two shows a replay, that holds for good: no account goes away, and no revision falls.
     AreOpen(PartitionId, Box<[AccountId]>),
     HasRevision(PartitionId, OwnBlock),
+    /// Finds out which member a new hold is for, while some member's feed is late.
+    PayeeKeepsUp(HoldAtRisk),
 }
 
 pub(super) enum Verdict {
@@ -144,12 +149,26 @@ impl Probe {
             Self::HasRevision(partition, block) => {
                 outbox.read(*partition, origin, Query::Account(block.account))
             }
+            &Self::PayeeKeepsUp(HoldAtRisk { payee, .. }) => {
+                outbox.ask(outbox.placement.of_account(payee), origin, Query::Account(payee))
+            }
         }
     }
 
-    /// Whether the command is a replay, if the response is to this read.
-    pub fn is_replay(&self, response: &Response) -> Option<bool> {
+    pub fn reason_to_refuse(&self) -> RetryReason {
+        match self {
+            Self::AreOpen(..) | Self::HasRevision(..) => RetryReason::DiskFull,
+            Self::PayeeKeepsUp(_) => RetryReason::Overloaded,
+        }
+    }
+
+    /// Whether the command may be logged, if the response is to this read.
+    pub fn allows(&self, response: &Response, view: &GatewayView) -> Option<bool> {
         match (self, response) {
+            (&Self::PayeeKeepsUp(hold), Response::Account(id, account)) if *id == hold.payee => {
+                let owner = account.map(|it| it.member);
+                Some(!view.late_feeds.as_ref().is_some_and(|late| late.refuses(hold, owner)))
+            }
             (Self::AreOpen(partition, _), Response::FirstUnknown(from, unknown)) => {
                 (from == partition).then_some(unknown.is_none())
             }

@@ -370,6 +370,7 @@ impl State {
             protection: None,
             lost_ledger: None,
             unconfirmed: Default::default(),
+            late_feeds: Default::default(),
             has_caps: false,
             admits_followers: false,
             standby: None,

@@ -25,7 +25,7 @@ mod pages;
 
 use ledger::{
     CallRef, CutoffNumber, FeedCursor, FeedRequest, FeedScanResult, MemberId, PartitionId,
-    Placement, ScanResult,
+    Placement, ScanResult, Timestamp,
 };
 use replication::{NodeId, Proof};
 use serde::Serialize;
@@ -36,6 +36,7 @@ use self::pages::Gathered;
 use super::HistoryQuery;
 use super::cursor::CursorCodec;
 use crate::gateway::Outbox;
+use crate::gateway_handover::ReaderPlace;
 use crate::message::{Query, Request, Response};
 use crate::outbox::Source;
 use crate::resumption::Service;
@@ -177,6 +178,7 @@ impl Feed {
         let issuer = if names_ledger { self.ledger } else { !self.ledger };
         let mut places = self.first_places.clone();
         let mut items = std::mem::take(&mut self.gathered).into_pages(self.limit);
+        self.note_place(items.oldest_time(), outbox);
         let mut pages = Vec::new();
         loop {
             let (notices, postings) = items.next_page(&mut places);
@@ -197,6 +199,19 @@ impl Feed {
         }
         assert!(places == self.places, "this node's memory is corrupt");
         if pages.len() == 1 { pages.remove(0) } else { Reply::Batch(pages) }
+    }
+
+    /// Notes how far the member has got, if it is the reader itself: see `late_feeds`.
+    fn note_place(&self, oldest: Option<Timestamp>, outbox: &mut Outbox) {
+        let is_prompt = self.pace.is_some_and(|it| it.is_prompt);
+        let place = match (self.complete_through(), oldest) {
+            _ if !self.is_from_its_member => return,
+            (Some(_), _) => ReaderPlace::Current,
+            (None, Some(oldest)) => ReaderPlace::Behind { oldest, is_prompt },
+            (None, None) => return,
+        };
+        let furthest = outbox.readers.entry(self.member).or_insert(place);
+        *furthest = place.max(*furthest);
     }
 
     fn ask(&self, origin: CallRef, outbox: &mut Outbox) {

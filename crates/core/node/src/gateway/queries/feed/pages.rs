@@ -46,6 +46,10 @@ impl Pages {
         self.items.is_empty()
     }
 
+    pub fn oldest_time(&self) -> Option<Timestamp> {
+        self.items.iter().map(|(_, items)| items[0].time()).min()
+    }
+
     /// Takes the oldest items, because their holds expire first, and moves each partition's place past its own.
     pub fn next_page(&mut self, places: &mut [FeedCursor]) -> (Vec<Notice>, Vec<Line>) {
         let (mut notices, mut postings) = (Vec::new(), Vec::new());
@@ -64,8 +68,7 @@ impl Pages {
     }
 
     fn take_oldest(&mut self) -> Option<(PartitionId, FeedItem)> {
-        let time = |&index: &usize| -> Timestamp { self.items[index].1[0].time() };
-        let index = (0..self.items.len()).min_by_key(time)?;
+        let index = (0..self.items.len()).min_by_key(|&index| self.items[index].1[0].time())?;
         let (partition, items) = &mut self.items[index];
         let oldest = (*partition, items.pop_front()?);
         if items.is_empty() {
