@@ -30,6 +30,7 @@ pub struct ConfirmedFigures {
     rows: [Row; 6],
     open_holds_max: u64,
     expired_though_prompt: u64,
+    expired_in_an_outage: u64,
 }
 
 #[derive(Debug)]
@@ -68,6 +69,7 @@ impl ConfirmedFigures {
             rows,
             open_holds_max: holds.open_max,
             expired_though_prompt: holds.expired_though_prompt,
+            expired_in_an_outage: holds.expired_in_an_outage,
         }
     }
 
@@ -76,12 +78,12 @@ impl ConfirmedFigures {
             let worst = row.windows.as_ref().and_then(|(worst, _)| *worst);
             [row.ms[1], worst].iter().any(|&p99| p99 >= Some(ms(row.limit)))
         });
-        let late = late.map(|Row { name, limit, .. }| {
+        late.map(|Row { name, limit, .. }| {
             format!("{}: p99 was not under {limit:?}", name.replace('_', " "))
-        });
-        late.chain(self.missed_holds())
+        })
     }
 
+    /// Every run has this target, whatever its fault.
     pub(crate) fn missed_holds(&self) -> Option<String> {
         let count = self.expired_though_prompt;
         (count > 0).then(|| format!("{count} holds expired although their payees were prompt"))
@@ -98,8 +100,11 @@ impl ConfirmedFigures {
             )
         });
         let Self { open_holds_max: open, expired_though_prompt: expired, .. } = self;
-        let holds =
+        let mut holds =
             format!("at most {open} open; {expired} expired although their payees were prompt");
+        if self.expired_in_an_outage > 0 {
+            holds += &format!(", and {} more while no site served", self.expired_in_an_outage);
+        }
         times.map(|words| ("Step", words)).chain([("Holds", holds)])
     }
 }
@@ -118,6 +123,7 @@ impl Serialize for ConfirmedFigures {
         }
         map.serialize_entry("open_holds_max", &self.open_holds_max)?;
         map.serialize_entry("expired_though_prompt", &self.expired_though_prompt)?;
+        map.serialize_entry("expired_in_an_outage", &self.expired_in_an_outage)?;
         map.end()
     }
 }

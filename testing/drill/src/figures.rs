@@ -207,6 +207,8 @@ impl Figures {
         };
         let (usage, metered) = (usage.as_ref(), seen.transfers_metered.max(1));
         let (p50_ms_by_10s, p99_ms_by_10s) = (by_window(0.5), by_window(0.99));
+        let mut missed = seen.missed;
+        missed.extend(seen.confirmed.as_ref().and_then(ConfirmedFigures::missed_holds));
         Self {
             seed: settings.seed,
             accounts: settings.accounts,
@@ -274,7 +276,7 @@ impl Figures {
             region: None,
             surge: seen.surge,
             violations: verdict.violations(),
-            missed: seen.missed,
+            missed,
             failures: seen.failures,
             verdict,
         }

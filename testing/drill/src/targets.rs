@@ -2,7 +2,7 @@
 //! its run.
 
 use crate::figures::{ms, seconds};
-use crate::{ConfirmedFigures, Drill, Figures, LATENCY_LIMIT};
+use crate::{Drill, Figures, LATENCY_LIMIT};
 
 const CATCH_UP_MAX_S: f64 = 60.0;
 const REJOIN_DISK_BYTES_MAX: u64 = 60_000_000_000;
@@ -59,9 +59,6 @@ impl Drill {
         let is_within_budget = |ways: [f64; 2]| ways.iter().all(|&it| it <= LINK_MBIT_PER_S_MAX);
         if self == Self::LinkTraffic && !figures.link_mbit_per_s.is_some_and(is_within_budget) {
             missed.push(format!("the link carried more than {LINK_MBIT_PER_S_MAX} Mbit/s"));
-        }
-        if limits.outage.is_some() || limits.slow.is_some() {
-            missed.extend(figures.confirmed.as_ref().and_then(ConfirmedFigures::missed_holds));
         }
         let Some(fault) = &mut figures.fault else { return };
         if let Some(limit) = limits.outage.filter(|&limit| fault.outage_ms > limit) {

@@ -5,6 +5,7 @@
 //! resubmission has the same terms, and a payee needs no table.
 
 mod holds;
+mod outages;
 mod payees;
 
 use std::time::{Duration, SystemTime};

@@ -128,7 +128,7 @@ impl Readers {
         drop(behind);
         runtime
             .block_on(async { timeout(TIMEOUT, caught_up.recv()).await })
-            .context("cannot follow the feeds")?;
+            .with_context(|| format!("the banks' feeds have not caught up in {TIMEOUT:?}"))?;
         Ok(Self { runtime, state, followers, recorder })
     }
 

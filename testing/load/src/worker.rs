@@ -244,7 +244,7 @@ impl Worker {
             if time > now {
                 return Some(time);
             }
-            let pending = self.retries.pop()?;
+            let pending = self.retries.pop_due(now)?;
             self.send(pending, now);
         }
         Some(now)

@@ -39,6 +39,10 @@ pub struct Args {
     /// sent at --rate, and otherwise faster
     #[arg(long, value_name = "N", default_value_t = 24_000_000)]
     behind: u64,
+    /// In the `rejoin` drill with --feeds or --confirmed, the banks are away for as long as the site.
+    /// They must then all catch up with their feeds within 60 s
+    #[arg(long)]
+    banks_away: bool,
     /// The highest rate that the cluster can sustain. The `overload` drill sends twice this rate,
     /// and `healthy` bursts to it
     #[arg(long, value_name = "N", default_value_t = 250_000)]
@@ -75,7 +79,18 @@ pub struct Args {
 
 pub fn run(
     Args {
-        name, site, behind, highest, holds, cut_seconds, disaster, older, newer, mut run, ..
+        name,
+        site,
+        behind,
+        banks_away,
+        highest,
+        holds,
+        cut_seconds,
+        disaster,
+        older,
+        newer,
+        mut run,
+        ..
     }: Args,
 ) -> anyhow::Result<Report> {
     anyhow::ensure!(
@@ -90,6 +105,7 @@ pub fn run(
         newer.is_none() || name == Some(Drill::RollingUpgrade),
         "only `rolling-upgrade` takes --newer"
     );
+    anyhow::ensure!(!banks_away || name == Some(Drill::Rejoin), "only `rejoin` takes --banks-away");
     let newer = newer.as_deref().map(drill::Newer::of).transpose()?;
     let newer = newer.as_ref();
     (run.older, run.drill) = (older, name);
@@ -100,6 +116,7 @@ pub fn run(
                 DrillOptions {
                     site,
                     behind,
+                    banks_away,
                     highest,
                     holds,
                     cut_for: cut_seconds,

@@ -1,12 +1,14 @@
 //! Follows each hold through the history, to count those that are open and to time the feeds.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use checker::{Event, StepAnswer, StepAttempt, StepPage, Time};
 use foldhash::HashMap;
-use model::{FollowUp, HoldEvent, PostingCause, StepOutcome, TransferId};
+use model::{FollowUp, HoldEvent, PostingCause, StepOutcome, Timestamp, TransferId};
 use service::PaymentCall;
 
+use super::outages::{ExpiredHold, Service};
+use super::{PROMPT_SECONDS, payees};
 use crate::{Latencies, Load};
 
 /// Answers and pages are recorded by different threads, so they come in any order.
@@ -17,6 +19,7 @@ pub(crate) struct Holds {
     ended: u64,
     ended_in_feed: u64,
     open_max: u64,
+    service: Service,
 }
 
 #[derive(Default)]
@@ -25,6 +28,8 @@ struct Hold {
     is_timed: bool,
     hold: Trip,
     post: Trip,
+    /// When it was granted, by the ledger's time in its notice.
+    held_at: Timestamp,
     is_granted: bool,
     has_ended: bool,
     has_ended_in_feed: bool,
@@ -35,6 +40,9 @@ struct Hold {
 #[derive(Default)]
 struct Trip {
     sent: Option<Time>,
+    /// When the attempt was sent that took effect, if its answer came. The feed is timed from then, because
+    /// a hold that a surge has put off until the end of the run was in no feed meanwhile.
+    decided: Option<Time>,
     shown: Option<Time>,
 }
 
@@ -44,7 +52,10 @@ pub struct HoldFigures {
     pub post_to_payers_feed: Latencies,
     pub open_max: u64,
     /// The payee answered as soon as it meant to after seeing the hold, and was told that it had expired.
+    /// This leaves out the next figure.
     pub expired_though_prompt: u64,
+    /// Those whose time ran out while no site served.
+    pub expired_in_an_outage: u64,
 }
 
 impl Holds {
@@ -62,15 +73,23 @@ impl Holds {
             Some((_, StepAnswer::Decided { result, .. })) => Some(result.outcome),
             _ => None,
         };
+        match answer {
+            Some((at, StepAnswer::Decided { replayed: false, .. })) => {
+                self.service.note_decision(since_start(at))
+            }
+            Some(_) => {}
+            None => self.service.note_failure(since_start(sent)),
+        }
+        let is_decisive = matches!(answer, Some((_, StepAnswer::Decided { replayed: false, .. })));
         self.change(call.id(), |hold| match call {
             PaymentCall::Begin(step) => {
                 hold.is_timed = step.deadline().is_none();
-                hold.hold.note_sent(sent);
+                hold.hold.note_sent(sent, is_decisive);
                 hold.is_granted |= outcome == Some(StepOutcome::Held);
             }
             PaymentCall::FollowUp(_, follow_up) => {
                 if let FollowUp::Post(_) = follow_up {
-                    hold.post.note_sent(sent);
+                    hold.post.note_sent(sent, is_decisive);
                 }
                 hold.has_ended |= outcome.is_some();
                 hold.was_answered_too_late |= outcome == Some(StepOutcome::Expired);
@@ -83,6 +102,7 @@ impl Holds {
             self.change(notice.hold.transfer, |hold| match notice.hold.event {
                 HoldEvent::Held { .. } => {
                     (hold.is_granted, hold.hold.shown) = (true, Some(page.answered));
+                    hold.held_at = notice.hold.time;
                 }
                 _ => hold.has_ended_in_feed = true,
             });
@@ -110,25 +130,44 @@ impl Holds {
         self.ended_in_feed += after[2] - before[2];
     }
 
-    fn figures(&self, since: Time) -> HoldFigures {
+    /// `origin` is the time since 1970 at which the history's clock began.
+    fn figures(&self, since: Time, origin: Duration) -> HoldFigures {
+        let outages = self.service.outages();
+        let ran_out_in_an_outage = |&(&id, hold): &(&TransferId, &Hold)| {
+            let held = Duration::from_millis(hold.held_at.0).saturating_sub(origin);
+            let expired = ExpiredHold {
+                life: held..held + Duration::from_secs(PROMPT_SECONDS.into()),
+                shown: hold.hold.shown.map_or(Duration::MAX, since_start),
+                payees_delay: payees::delay(id),
+            };
+            outages.iter().any(|outage| expired.ran_out_in(outage))
+        };
+        let too_late = self.by_id.iter().filter(|(_, it)| it.is_timed && it.was_answered_too_late);
+        let (excused, others): (Vec<_>, Vec<_>) = too_late.partition(ran_out_in_an_outage);
         let timed = || self.by_id.values().filter(|it| it.is_timed);
         let recent = || timed().filter(|it| it.hold.sent >= Some(since));
         HoldFigures {
             to_payees_feed: recent().filter_map(|it| it.hold.time()).collect(),
             post_to_payers_feed: recent().filter_map(|it| it.post.time()).collect(),
             open_max: self.open_max,
-            expired_though_prompt: timed().filter(|it| it.was_answered_too_late).count() as u64,
+            expired_though_prompt: others.len() as u64,
+            expired_in_an_outage: excused.len() as u64,
         }
     }
 }
 
+fn since_start(time: Time) -> Duration {
+    Duration::from_nanos(time.0)
+}
+
 impl Trip {
-    fn note_sent(&mut self, sent: Time) {
+    fn note_sent(&mut self, sent: Time, is_decisive: bool) {
+        self.decided = self.decided.or(is_decisive.then_some(sent));
         self.sent = Some(self.sent.map_or(sent, |earlier| earlier.min(sent)));
     }
 
     fn time(&self) -> Option<Duration> {
-        Some(Duration::from_nanos(self.shown?.0.checked_sub(self.sent?.0)?))
+        Some(Duration::from_nanos(self.shown?.0.checked_sub(self.decided.or(self.sent)?.0)?))
     }
 }
 
@@ -141,6 +180,8 @@ impl Load {
     /// The times are those of the holds that were sent in the last `span`.
     pub fn hold_figures(&self, span: Duration) -> HoldFigures {
         let since = self.clock.ago(span);
-        self.with_history(|history| history.holds.figures(since)).unwrap_or_default()
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let origin = unix_time.saturating_sub(since_start(self.clock.now()));
+        self.with_history(|history| history.holds.figures(since, origin)).unwrap_or_default()
     }
 }

@@ -133,7 +133,7 @@ fn is_prompt_hold(job: &Job) -> bool {
     matches!(job.request, Request::Step(_, Step::Hold(Term::Prompt, _))) && !job.is_repeat
 }
 
-fn delay(id: TransferId) -> Duration {
+pub(super) fn delay(id: TransferId) -> Duration {
     let share = Choice::Delay.draw(id) as f64 / u64::MAX as f64;
     DELAY_MIN.mul_f64(DELAY_MAX.div_duration_f64(DELAY_MIN).powf(share))
 }
