@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use service::Call;
 
 /// The check value of several things is the sum of theirs, so batches can be split and joined.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct CheckValue(#[serde(with = "postcard::fixint::le")] u64);
 
 impl CheckValue {

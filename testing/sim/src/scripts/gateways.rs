@@ -17,6 +17,7 @@ use crate::workload::open_new_accounts;
 use crate::world::World;
 
 scripts![
+    copies_of_calls_do_not_keep_a_leaders_backlog_full,
     one_transfer_at_two_gateways_at_once,
     new_calls_do_not_hold_up_a_transfer_that_is_logged,
     slow_commit_logs_a_transfer_once,
@@ -253,4 +254,23 @@ fn new_calls_do_not_hold_up_a_transfer_that_is_logged(world: &mut World) {
     if !world.is_answered(call) {
         fail!(Stuck, "the transfer is not answered");
     }
+}
+
+/// A gateway sends a member's opening again while it has no answer. With tiny entries those copies are more than the
+/// leader can log, so if it queued them all, no call would ever be answered in time.
+fn copies_of_calls_do_not_keep_a_leaders_backlog_full(world: &mut World) {
+    let tuning = &mut world.setup.tuning;
+    (tuning.resend_after, tuning.bounds.full_entry_weight) = (ms(25), 1);
+    (tuning.epoch_interval, tuning.epoch_interval_apart) = (ms(8), ms(8));
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.quiesce();
+    let member = 1.try_into().expect("it is a member's number");
+    let open = MemberCall::Open(987_654.try_into().expect("it is an account's number"));
+    for _ in 0..80 {
+        let (now, call) = (world.now, Call::Member(member, open.clone().into()));
+        world.clients.send_until_answered(now, Caller::Member(member), call);
+        world.wait(3..=5);
+    }
+    world.expect("every call is answered", |world| world.clients.are_done());
 }
