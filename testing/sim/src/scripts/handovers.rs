@@ -6,7 +6,7 @@
 
 use replication::simulation::Message;
 use replication::{Protection, Site};
-use service::Reply;
+use service::{Call, Caller, Reply};
 
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::helpers::{P0, append};
@@ -36,6 +36,7 @@ scripts![
     site_that_slowness_has_left_alone_is_destroyed,
     grant_is_handed_to_and_fro_during_one_cut,
     holder_that_was_cut_off_answers_nothing_and_rejoins,
+    heir_whose_clock_is_slow_answers_nothing_that_it_learns_through_the_witness,
     holder_returns_as_the_grant_is_handed_over,
     holder_keeps_the_grant_while_its_heir_lacks_entries,
     new_holder_is_sent_the_end_of_its_inheritance,
@@ -260,6 +261,20 @@ fn holder_that_was_cut_off_answers_nothing_and_rejoins(world: &mut World) {
     world.repair_links();
     world.expect("both sites vote again", |world| world.holder().is_none());
     world.expect_service_at(A);
+}
+
+/// b3 takes seconds to notice the cut, so it accepts a call, and holds it until its replica has the outcome.
+fn heir_whose_clock_is_slow_answers_nothing_that_it_learns_through_the_witness(world: &mut World) {
+    world.set_clock_rate(B3.id(), 5);
+    world.cut(A, B);
+    world.expect_voters(A);
+    let transfer = Call::Transfer(world.clients.workload.probe_transfer(P0));
+    let at_heir = world.call(B3.id(), Caller::Operator, transfer.clone());
+    world.wait(30..=40);
+    let reply = world.reply_to(A1, transfer);
+    world.require("site A decides the transfer", matches!(reply, Reply::Decided { .. }));
+    world.wait(2000..=2100);
+    check!(!world.is_answered(at_heir), "b3 has answered {:?}", world.clients.reply(at_heir));
 }
 
 /// Its leaders still lead then, and every replica is in their reach.

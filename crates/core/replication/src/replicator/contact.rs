@@ -8,6 +8,9 @@
 //! A recovery converts the witness and its survivors, and they then never answer. The failure detector
 //! could not ensure that, because it notices a cut late.
 //!
+//! The other site must answer nothing during a cut, although it learns outcomes through the witness. So its nodes
+//! likewise wait for a round trip to some machine of the site that holds the grant.
+//!
 //! The round trip runs beside the commit, and needs no disk at the other end. All the calls that
 //! arrive within `PING_EVERY` share one.
 //!
@@ -20,6 +23,7 @@ use super::Replicator;
 use crate::liveness::clock::{TICK, Time};
 use crate::packet::Body;
 use crate::topology::NodeId;
+use crate::topology::voters::NodeSet;
 
 const PING_EVERY: Duration = Duration::from_millis(1);
 /// A ping that has had no answer for this long is repeated.
@@ -53,10 +57,19 @@ impl Replicator {
     }
 
     /// The calls that were given this ping, or an earlier one, may be answered. That is every call
-    /// unless this site holds the grant, because a commit is then in both sites.
+    /// unless a site holds the grant, because a commit is then in both sites.
     pub fn confirmed_ping(&self) -> Ping {
-        let serves_alone = self.cluster.is_holder(self.cluster.me());
-        Ping(if serves_alone { self.contact.answered } else { u64::MAX })
+        let needs_contact = !self.is_witness() && self.cluster.grant().holder().is_some();
+        Ping(if needs_contact { self.contact.answered } else { u64::MAX })
+    }
+
+    /// The nodes whose answer to a ping would count.
+    fn ping_targets(&self) -> NodeSet {
+        let cluster = &self.cluster;
+        match cluster.is_excluded(cluster.me()) {
+            true => cluster.alive_outside() & cluster.other_site(),
+            false => cluster.contacts(),
+        }
     }
 
     /// Whether this site holds the grant, and this node reaches neither the witness nor all of the other site.
@@ -66,7 +79,7 @@ impl Replicator {
 
     pub(super) fn ping_due(&self) -> Option<Time> {
         let Contact { wanted, sent, sent_at, .. } = self.contact;
-        (self.confirmed_ping() < Ping(wanted) && !self.is_isolated())
+        (self.confirmed_ping() < Ping(wanted) && !self.ping_targets().is_empty())
             .then(|| sent_at + if sent < wanted { PING_EVERY } else { REPEAT_AFTER })
     }
 
@@ -75,12 +88,10 @@ impl Replicator {
         if self.ping_due().is_none_or(|due| now < due) {
             return;
         }
+        let targets = self.ping_targets();
         let (cluster, contact) = (&mut self.cluster, &mut self.contact);
         (contact.sent, contact.sent_at) = (contact.sent + 1, now);
-        cluster
-            .contacts()
-            .iter()
-            .for_each(|peer| cluster.send_body(peer, Body::Ping(contact.sent)));
+        targets.iter().for_each(|peer| cluster.send_body(peer, Body::Ping(contact.sent)));
     }
 
     pub(super) fn take_pong(&mut self, from: NodeId, number: u64) {
@@ -88,9 +99,14 @@ impl Replicator {
         if number > contact.sent {
             return;
         }
-        if from == self.cluster.witness()
-            || other_site.has(from) && self.cluster.does_other_site_vote()
-        {
+        let is_enough = match self.cluster.is_excluded(self.cluster.me()) {
+            true => other_site.has(from),
+            false => {
+                from == self.cluster.witness()
+                    || other_site.has(from) && self.cluster.does_other_site_vote()
+            }
+        };
+        if is_enough {
             contact.answered = contact.answered.max(number);
         } else if other_site.has(from) {
             let newest = contact.answered_by.entry(from).or_default();
