@@ -65,8 +65,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations:
-              summary: A site serves alone, and its loss would lose transfers, because the witness is full or lacks them.
+              summary: A site serves alone, and its loss would lose transfers that the witness and the other site lack.
               runbook: docs/runbook.md#meridianunprotected
+
+  - name: a witness that fills up pages while there is still time
+    interval: 10s
+    input_series:
+      - series: 'meridian_witness_stored_bytes{node="a1", site="a"}'
+        values: 0+10x100
+      - series: 'meridian_witness_room_bytes{node="a1", site="a"}'
+        values: 1000-10x100
+    alert_rule_test:
+      - {eval_time: 6m, alertname: MeridianWitnessFilling, exp_alerts: []}
+      - eval_time: 8m
+        alertname: MeridianWitnessFilling
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A site serves alone, and will refuse new transfers within ten minutes, because the witness is filling up.
+              runbook: docs/runbook.md#meridianwitnessfilling
 
   - name: silence is an outage
     interval: 1m
@@ -181,7 +198,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations:
-              summary: New transfers are refused, because disks are down to their reserve.
+              summary: New transfers are refused, because disks are down to their reserve, or a lone site's witness is out of room.
               runbook: docs/runbook.md#meridianoutofspace
 
   - name: a node has time to catch up

@@ -31,6 +31,17 @@ groups:
           summary: Site {{ $labels.holder }} serves alone, and depends on the witness.
           runbook: docs/runbook.md#meridianonesitealone
 
+      # The series exist only while a site serves alone. A witness whose protection is waived has no room, and stores no more.
+      - alert: MeridianWitnessFilling
+        expr: >-
+          max(meridian_witness_room_bytes < 600 * deriv(meridian_witness_stored_bytes[1m])
+            unless on (node) meridian_mode{mode="unavailable"} == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: A site serves alone, and will refuse new transfers within ten minutes, because the witness is filling up.
+          runbook: docs/runbook.md#meridianwitnessfilling
+
       # A witness that has lost its disk is sent the entries again, which takes a few seconds.
       - alert: MeridianUnprotected
         expr: >-
@@ -39,7 +50,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: A site serves alone, and its loss would lose transfers, because the witness is full or lacks them.
+          summary: A site serves alone, and its loss would lose transfers that the witness and the other site lack.
           runbook: docs/runbook.md#meridianunprotected
 
       # A node that is cut off from its own site cannot take over for it.
@@ -94,7 +105,7 @@ groups:
             or max(meridian_out_of_space)) == 1
         labels: {severity: page}
         annotations:
-          summary: New transfers are refused, because disks are down to their reserve.
+          summary: New transfers are refused, because disks are down to their reserve, or a lone site's witness is out of room.
           runbook: docs/runbook.md#meridianoutofspace
 
       - alert: MeridianDiskSpaceLow

@@ -6,6 +6,7 @@ package main
 import (
 	"bufio"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -107,10 +108,27 @@ func (l *Lab) losePowerAnd(lost ...string) {
 	}
 }
 
-// fillTheWitness leaves it no room for entries, so that a site that serves alone can lose them.
-func (l *Lab) fillTheWitness() {
-	l.do("fill-disk", "witness", "--leave-mb", "1")
-	time.Sleep(time.Second)
+// waiveProtection restarts the witness with no space for entries, so that a site that serves alone can lose them.
+func (l *Lab) waiveProtection() {
+	l.editClusterFile(func(fields map[string]json.RawMessage) { fields["witness_space_mib"] = json.RawMessage("0") })
+	l.do("stop", "witness")
+	l.do("start", "witness")
+	l.awaitSteadyVoters()
+}
+
+// endTheWaiver takes effect when the witness next starts, which it does in a recovery.
+func (l *Lab) endTheWaiver() {
+	l.editClusterFile(func(fields map[string]json.RawMessage) { delete(fields, "witness_space_mib") })
+}
+
+// editClusterFile replaces the file in one step, because the load reads it meanwhile.
+func (l *Lab) editClusterFile(edit func(fields map[string]json.RawMessage)) {
+	var fields map[string]json.RawMessage
+	check(json.Unmarshal(must(os.ReadFile(l.file())), &fields))
+	edit(fields)
+	draft := l.file() + ".edited"
+	check(os.WriteFile(draft, must(json.Marshal(fields)), 0o644))
+	check(os.Rename(draft, l.file()))
 }
 
 // loseAProtectedHolder needs a recovery because the other site was cut off from the witness, which has every transfer.
@@ -124,11 +142,11 @@ func (l *Lab) loseAProtectedHolder(node string) {
 }
 
 func (l *Lab) loseTheHolder(node string) {
-	l.fillTheWitness()
+	l.waiveProtection()
 	wasNormal := l.serveAlone(siteOf(node))
 	l.endLedger("kill", siteOf(node))
 	l.do("heal")
-	l.do("repair", "witness")
+	l.endTheWaiver()
 	recovery := l.recoverWithout(l.site(siteOf(node)))
 	recovery.WasNormalUntilCut = wasNormal
 	l.carryOn(recovery)

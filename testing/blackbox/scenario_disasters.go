@@ -15,11 +15,11 @@ func disastersAndBackups(d *Scene) {
 		d.client.backUp(*dir)
 		lost, wasNormal := d.site(siteOf(leader)), false
 		if d.wait(); number%2 == 0 {
-			d.fillTheWitness()
+			d.waiveProtection()
 			wasNormal = d.serveAlone(siteOf(leader))
 			d.do("kill " + siteOf(leader))
 			d.do("heal")
-			d.do("repair witness")
+			d.endTheWaiver()
 		} else {
 			lost = oneOf(d, lost, []string{leader})
 			d.do("kill all")

@@ -38,6 +38,8 @@ const CALLS_PER_ROUND: usize = 100;
 /// How long to wait for an old machine to read its disk, or for the load to catch up after a
 /// recovery.
 const TIMEOUT: Duration = Duration::from_secs(180);
+/// Full load fills this in a few seconds, and a tenth of it within `TIMEOUT`.
+const SMALL_WITNESS_MIB: u32 = 64;
 const B_TO_WITNESS: Link = Link(Target::SiteB, Target::WITNESS);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, clap::ValueEnum)]
@@ -45,14 +47,16 @@ const B_TO_WITNESS: Link = Link(Target::SiteB, Target::WITNESS);
 pub enum Disaster {
     /// Every machine loses power, and site A does not come back. No transfer may be lost
     PowerLoss,
-    /// The witness's disk is full, the sites are cut apart, and site A serves alone and is then lost.
+    /// Protection is waived, the sites are cut apart, and site A serves alone and is then lost.
     /// Its last transfers are lost with it
     LostHolder,
-    /// The witness's disk is full, site B is evicted and keeps up, and site A is then lost
+    /// Protection is waived, site B is evicted and keeps up, and site A is then lost
     Evicted,
     /// Site B is down, and site A serves alone and is then lost. The witness has its transfers, so
     /// none may be lost
     LoneSite,
+    /// The same, but site A is lost only once it has filled the witness, and refuses new transfers
+    FullWitness,
     /// Site B is cut off, and site A serves alone and is then lost with the witness. It needs
     /// --standby, and may lose only what that lacks
     SiteAndWitness,
@@ -61,6 +65,14 @@ pub enum Disaster {
 impl Disaster {
     fn may_lose_transfers(self) -> bool {
         matches!(self, Self::LostHolder | Self::Evicted | Self::SiteAndWitness)
+    }
+
+    fn witness_space_mib(self) -> Option<u32> {
+        match self {
+            Self::LostHolder | Self::Evicted => Some(0),
+            Self::FullWitness => Some(SMALL_WITNESS_MIB),
+            Self::PowerLoss | Self::LoneSite | Self::SiteAndWitness => None,
+        }
     }
 }
 
@@ -144,13 +156,14 @@ pub(crate) fn run(mut testbed: Testbed, only: Option<Disaster>) -> Result<Figure
 fn script(run: &mut Run, disasters: &[Disaster], recoveries: &mut Vec<Recovery>) -> Result<()> {
     let pause = DETECTION_TIME.max(run.testbed.settings.span / PAUSES);
     for &disaster in disasters {
+        set_witness_space(run, disaster.witness_space_mib())?;
         run.wait(pause);
         let old = run.testbed.cluster.clone();
         let Damage { lost, kept_before } = inject(run, disaster, pause)?;
         recoveries.push(recover(run, disaster, lost)?);
         let recovery = recoveries.last_mut().expect("it has just been added");
         match disaster {
-            Disaster::PowerLoss | Disaster::LoneSite => {
+            Disaster::PowerLoss | Disaster::LoneSite | Disaster::FullWitness => {
                 ensure!(recovery.sent_again == 0, "the command said: {}", recovery.verdict)
             }
             Disaster::LostHolder => {
@@ -185,6 +198,18 @@ fn script(run: &mut Run, disasters: &[Disaster], recoveries: &mut Vec<Recovery>)
     run.follow_feeds()
 }
 
+/// Changes the setting as an operator would, in the cluster file and by a restart of the witness.
+fn set_witness_space(run: &mut Run, witness_space_mib: Option<u32>) -> Result<()> {
+    let cluster = run.lab()?.cluster()?;
+    if cluster.witness_space_mib != witness_space_mib {
+        Cluster { witness_space_mib, ..cluster }.save()?;
+        run.kill(Target::WITNESS)?;
+        run.heal_all("started the witness with another space for entries")?;
+        run.await_normal()?;
+    }
+    Ok(())
+}
+
 /// Causes the disaster. Returns once every survivor reports that it cannot serve.
 fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Damage> {
     let mut kept_before = None;
@@ -194,14 +219,9 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Damage> 
     if disaster == Disaster::PowerLoss {
         lose_power_and(run, lost)?;
     } else {
-        if matches!(disaster, Disaster::LostHolder | Disaster::Evicted) {
-            run.mark("filled the witness's disk");
-            lab.fill_disk(Target::WITNESS, 1 << 20)?;
-            run.wait(DETECTION_TIME / 2);
-        }
         match disaster {
             Disaster::Evicted => run_command(run, &["evict", "b"]).map(drop)?,
-            Disaster::LoneSite => run.kill(Target::SiteB)?,
+            Disaster::LoneSite | Disaster::FullWitness => run.kill(Target::SiteB)?,
             _ => {
                 // Site B could otherwise win the grant, if site A stalls just then.
                 run.cut(B_TO_WITNESS)?;
@@ -217,6 +237,9 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Damage> 
             lab.await_standby()?;
         } else if disaster == Disaster::LostHolder {
             lab.heal(B_TO_WITNESS)?;
+        } else if disaster == Disaster::FullWitness {
+            let refuses = |run: &Run| run.testbed.watch.views().iter().any(|it| it.out_of_space);
+            wait_for(run, "site A to fill the witness", refuses)?;
         }
         run.wait(pause);
         run.kill(lost)?;
@@ -226,7 +249,6 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Damage> 
             lab.heal(B_TO_WITNESS)?;
         }
         run.heal_sites()?;
-        lab.repair(Target::WITNESS)?;
         lab.start(Target::SiteB)?;
     }
     let is_waiting = |run: &Run| {

@@ -141,6 +141,12 @@ ssize_t pwritev64(int fd, const struct iovec *parts, int count, off64_t at) {
     WRITE(pwritev64, at, total(parts, count), parts, count, at);
 }
 
+// Without this, a file that was given its length in advance could be written on a full disk.
+int posix_fallocate(int fd, off_t at, off_t len) {
+    NEXT(posix_fallocate);
+    return overflows(fd, at, len) ? ENOSPC : next(fd, at, len);
+}
+
 // A file in object-stores/SITE opens after as many ms as object-stores/SITE.delay has bytes.
 static void wait_for_store(const char *path) {
     static const char folder[] = "/object-stores/";

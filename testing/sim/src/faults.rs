@@ -225,7 +225,7 @@ impl World<'_> {
         for machine in &mut self.machines {
             let disk = &mut machine.disk;
             (disk.sync, disk.hung_until, disk.unreadable_percent) = (self.setup.sync, self.now, 0);
-            disk.expired_percent = 0;
+            (disk.expired_percent, disk.is_full) = (0, false);
             machine.stutter = None;
             machine.process.iter_mut().for_each(|it| it.turn_takes = Duration::ZERO);
             machine.clock.set_rate(self.now, 100);

@@ -27,6 +27,7 @@ mod clock;
 mod corruption;
 mod coverage;
 mod disk;
+mod disk_troubles;
 mod failure;
 mod faults;
 mod history;

@@ -87,10 +87,15 @@ impl World<'_> {
     }
 
     /// Runs until `done` is true, and fails the run as stuck if that takes longer than `TIMEOUT`. An operator
-    /// acts only if the status asks for the witness's own disk.
+    /// acts only if the status asks for the witness's own disk, or for room at a witness that has been given little.
     pub fn await_that(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
         let (end, mut asked_since, mut has_tried) = (self.now + TIMEOUT, None, false);
+        let mut full_since = None;
         while !done(self) {
+            full_since = self.is_small_witness_full().then(|| full_since.unwrap_or(self.now));
+            if full_since.take_if(|since| self.now > *since + ms(1500)).is_some() {
+                self.enlarge_the_witness_or_waive();
+            }
             asked_since =
                 self.asks_for_the_witnesss_disk().then(|| asked_since.unwrap_or(self.now));
             if asked_since.take_if(|since| self.now > *since + ms(1500)).is_some() {

@@ -25,6 +25,8 @@ pub enum Purpose {
     Faults,
     /// The gray failures of a random run.
     SlowFaults,
+    /// The full and rotting disks of a random run.
+    DiskTroubles,
     /// Which machines of a random run cannot be reverted.
     Hosts,
     /// When operators vouch for disks in a random run, and for which.

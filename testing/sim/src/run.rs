@@ -103,7 +103,7 @@ impl Plan {
                         [ms(50), ms(300), tuning.hand_over_after][(seed % 19 % 3) as usize];
                     tuning.witness_bytes_max = match seed % 17 {
                         0 | 1 => 0,
-                        2..5 => 30_000,
+                        2..5 => crate::disk_troubles::SMALL_WITNESS_BYTES,
                         _ => tuning.witness_bytes_max,
                     };
                     let hosts = world.streams.of(Purpose::Hosts);

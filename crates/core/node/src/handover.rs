@@ -127,6 +127,7 @@ pub(crate) struct View {
     pub incarnation: u64,
     pub alive: NodeSet,
     pub grant_holder: Option<Site>,
+    pub witness_room: replication::WitnessRoom,
     pub fallbacks: Fallbacks,
     /// The calls of this round and of earlier ones may be answered: see `gateway::held_replies`.
     pub confirmed: Round,
@@ -171,6 +172,7 @@ impl View {
             incarnation: replicator.incarnation(),
             alive: topology.nodes().filter(|&node| replicator.is_alive(node)).collect(),
             grant_holder,
+            witness_room: replicator.witness_room(),
             fallbacks: replicator.fallbacks(),
             confirmed,
             is_isolated: replicator.is_isolated(),

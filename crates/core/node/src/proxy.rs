@@ -224,6 +224,10 @@ impl ReplicatorProxy {
         self.view.grant_holder
     }
 
+    pub fn witness_room(&self) -> replication::WitnessRoom {
+        self.view.witness_room
+    }
+
     pub fn fallbacks(&self) -> Fallbacks {
         self.view.fallbacks
     }

@@ -8,11 +8,12 @@
 //! reserve up, and exits. It then still counts as short, or disks that fill one after another would end
 //! their nodes one by one.
 //!
-//! The witness's report is only shown. Its full disk stops nothing, and so neither can a false witness.
+//! The witness's room counts only while a site serves alone, because each commit is then stored there. The gateways
+//! refuse new work early, so that the rest of that room serves reads and the posts of open holds.
 
 use std::collections::BTreeMap;
 
-use replication::{NodeId, NodeSet, Topology};
+use replication::{NodeId, NodeSet, Topology, WitnessRoom};
 use service::{DiskSpace, Mode, Status};
 
 use crate::message::SpaceReport;
@@ -33,6 +34,8 @@ impl SpaceReport {
 pub(crate) struct Reserve {
     reports: BTreeMap<NodeId, (Time, SpaceReport)>,
     gone_short: NodeSet,
+    are_replicas_short: bool,
+    is_witness_short: bool,
 }
 
 impl Reserve {
@@ -65,16 +68,36 @@ impl Reserve {
         let expired = self.reports.extract_if(.., has_expired);
         let gone: NodeSet = expired.filter(|(_, (_, it))| it.is_short()).map(|it| it.0).collect();
         self.gone_short = (self.gone_short | gone).without(from);
-        let is_out = topology.groups().any(|group| self.is_out_of_space(&topology.replicas(group)));
+        self.are_replicas_short =
+            topology.groups().any(|group| self.is_out_of_space(&topology.replicas(group)));
+        let witness = self.reports.get(&topology.witness());
+        self.is_witness_short = witness.is_some_and(|(_, it)| it.space.is_in_reserve());
+    }
+
+    /// Decides whether the gateway refuses new work.
+    pub fn review(&self, witness_room: WitnessRoom, outbox: &mut Outbox) {
+        let is_out = self.are_replicas_short || self.lacks_room_at_witness(witness_room);
         match (std::mem::replace(&mut outbox.is_out_of_space, is_out), is_out) {
-            (false, true) => tracing::warn!(
+            (false, true) if self.are_replicas_short => tracing::warn!(
                 event = "out_of_space",
                 "refusing new transfers, because disks are down to their reserve"
+            ),
+            (false, true) => tracing::warn!(
+                event = "out_of_space",
+                "refusing new transfers, because this site serves alone and the witness could not protect them"
             ),
             (true, false) => {
                 tracing::info!("accepting new transfers, as the disks have room again")
             }
             _ => {}
+        }
+    }
+
+    fn lacks_room_at_witness(&self, witness_room: WitnessRoom) -> bool {
+        match witness_room {
+            WitnessRoom::NotNeeded => false,
+            WitnessRoom::Enough => self.is_witness_short,
+            WitnessRoom::RunningOut => true,
         }
     }
 
@@ -88,7 +111,13 @@ impl Reserve {
         short > usize::from(in_service.count() >= REPLICAS_TO_SPARE_ONE && !has_lost_one)
     }
 
-    pub fn add_to(&self, status: &mut Status, topology: &Topology, outbox: &Outbox) {
+    pub fn add_to(
+        &self,
+        status: &mut Status,
+        topology: &Topology,
+        witness_room: WitnessRoom,
+        outbox: &Outbox,
+    ) {
         let mut short = Vec::new();
         for node in topology.nodes() {
             let Some((_, report)) = self.reports.get(&node) else { continue };
@@ -103,10 +132,18 @@ impl Reserve {
             protection.room_bytes = protection.room_bytes.min(witness.space.room_bytes());
         }
         status.out_of_space = outbox.is_out_of_space;
-        if status.out_of_space {
-            if status.mode == Mode::Normal {
-                status.mode = Mode::Degraded;
-            }
+        if status.out_of_space && status.mode == Mode::Normal {
+            status.mode = Mode::Degraded;
+        }
+        // Replication itself names what it knows of the witness's room, which is all but the disk's reserve.
+        if let Some(holder) = &status.grant
+            && witness_room == WitnessRoom::Enough
+            && self.is_witness_short
+        {
+            let wanted = "free space on the disk of the witness";
+            status.waiting_for.insert(0, replication::wait_for_protection(wanted, holder));
+        }
+        if self.are_replicas_short {
             status
                 .waiting_for
                 .insert(0, format!("free space on the disks of {}", short.join(", ")));

@@ -168,12 +168,9 @@ pub(crate) fn status(
             protected: of_site.is_protected,
             automatic_handover: of_site.has_heir,
             stored_bytes: of_site.bytes,
-            room_bytes: if of_site.is_full {
-                0
-            } else {
-                of_site.bytes_max.saturating_sub(of_site.bytes)
-            },
+            room_bytes: of_site.room_bytes,
         }),
+        protection_waived: overview.is_protection_waived,
         evicted: overview.evicted.map(|site| site.to_string()),
         slow_site: overview.slow_site.map(|site| site.to_string()),
         recoveries: Default::default(),

@@ -19,10 +19,14 @@ pub struct Status {
     pub grant: Option<String>,
     /// The number of the latest grant. It increases with each one.
     pub grant_number: u64,
-    /// What the loss of the site that holds the grant would cost. It is `None` while no site does, and until
-    /// the reporting node has heard the witness.
+    /// What the loss of the site that holds the grant would cost. It is `None` while no site does, and while
+    /// the reporting node does not reach the witness.
     #[serde(default)]
     pub protection: Option<Protection>,
+    /// Whether the witness runs with `witness_space_mib: 0`. A site that serves alone then acknowledges transfers
+    /// that only it has.
+    #[serde(default)]
+    pub protection_waived: bool,
     /// The site that an operator has evicted. The eviction has taken effect once the other site
     /// holds the grant.
     #[schemars(extend("enum" = ["a", "b", null]))]
@@ -38,7 +42,8 @@ pub struct Status {
     pub topology_version: u64,
     /// Whether replicas have yet to move to a new machine, or off one that is leaving.
     pub moving: bool,
-    /// Whether the reporting node refuses new transfers, because disks are down to their reserve.
+    /// Whether the reporting node refuses new transfers, because disks are down to their reserve, or because a site
+    /// serves alone and the witness could not protect them.
     #[serde(default)]
     pub out_of_space: bool,
     /// The ID of the latest ledger whose answers a recovery or a restore may have lost.
@@ -110,7 +115,8 @@ pub struct Protection {
     pub automatic_handover: bool,
     /// How much the witness stores for the other site.
     pub stored_bytes: u64,
-    /// How much more it can store, within its setting and on its disk. At 0 it stores only positions.
+    /// How much more it can store, within its setting and on its disk. At 0 new transfers are refused, unless
+    /// the protection is waived.
     pub room_bytes: u64,
 }
 
@@ -121,11 +127,9 @@ impl Protection {
         let space =
             format!("The witness stores {stored:.1} GB for it, and has room for {room:.1} GB more");
         match *self {
-            Self { protected: false, room_bytes: 0, .. } => format!(
-                "site {holder} is NOT PROTECTED: the witness is full, so its latest transfers are saved there only"
-            ),
             Self { protected: false, .. } => format!(
-                "site {holder} is NOT PROTECTED: the witness lacks some of its transfers, which are saved there only"
+                "site {holder} is NOT PROTECTED: the witness and the other site lack some of its transfers, which \
+                 are saved there only"
             ),
             Self { automatic_handover: true, .. } => {
                 format!(

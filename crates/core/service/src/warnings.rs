@@ -59,6 +59,7 @@ impl Status {
     /// Fills in `warnings` from the other fields.
     pub fn judge(&mut self) {
         let mut warnings = Vec::from_iter(self.witness_warning());
+        warnings.extend(self.waiver_warning());
         for node in &self.nodes {
             let warn = |topic| move |text| Warning::new(topic, &node.name, text);
             warnings.extend(node.clock_warning().map(warn(Topic::Clock)));
@@ -72,6 +73,12 @@ impl Status {
             self.warnings.drain(..).filter(|it| (it.topic, &*it.about) == (Topic::History, MARK)),
         );
         self.warnings = warnings;
+    }
+
+    fn waiver_warning(&self) -> Option<Warning> {
+        let text = "the witness runs with `witness_space_mib: 0`, so a site that serves alone acknowledges transfers \
+                    that only it has";
+        self.protection_waived.then(|| Warning::new(Topic::Witness, "ledger", text.to_owned()))
     }
 
     /// The other site's view shows nothing of this, and its mode stays normal.

@@ -41,8 +41,8 @@ pub struct Shape {
     /// Add a standby in a far region, over a round trip of 40 ms
     #[arg(long)]
     standby: bool,
-    /// How much a new lab's witness stores for a site that serves alone. With 0 it stores only
-    /// positions [default: 16384]
+    /// How much a new lab's witness stores for a site that serves alone. With 0 that site goes
+    /// on unprotected [default: 16384]
     #[arg(long, value_name = "MIB")]
     witness_space_mib: Option<u32>,
 }

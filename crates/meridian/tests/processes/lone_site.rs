@@ -15,18 +15,18 @@ use crate::harness::{TestDir, until};
 use crate::monitoring::get;
 use crate::recovery::{
     SITE_A, ask, await_a_wait_for, await_site_a_serving_alone, balance, cut_the_link,
-    give_no_final_answer, lab, never_evict, pay, rejoin, start_lab, was_settled,
+    give_no_final_answer, lab, never_evict, pay, rejoin, start_lab, start_lab_to_cut, was_settled,
 };
 
 /// A site that is killed at once may lack the last commits, which the test would then lose with the other.
-fn lose_site_b(dir: &TestDir) {
+pub fn lose_site_b(dir: &TestDir) {
     dir.succeed("verify --cluster lab.json --wait 60");
     lab(dir, &["kill b"]);
     await_site_a_serving_alone(dir);
 }
 
 #[track_caller]
-fn await_protection(dir: &TestDir, field: &str, value: Value) {
+pub fn await_protection(dir: &TestDir, field: &str, value: Value) {
     until(|| ask(dir, "status")["protection"][field] == value);
 }
 
@@ -113,24 +113,18 @@ fn a_recovery_that_finds_the_witnesss_entries_damaged_asks_again_before_it_loses
 }
 
 #[test]
-fn a_witness_whose_disk_is_full_stores_positions_and_the_status_says_what_that_risks() {
-    let dir = start_lab(2);
-    never_evict(&dir);
+fn a_waived_protection_shows_in_the_status_and_rules_a_handover_out() {
+    let dir = start_lab_to_cut(2);
+    until(|| ask(&dir, "status")["warnings"].to_string().contains("`witness_space_mib: 0`"));
     cut_the_link(&dir);
-    await_protection(&dir, "protected", json!(true));
-    assert_ne!(ask(&dir, "status")["protection"]["room_bytes"], 0);
-    lab(&dir, &["fill-disk witness --leave-mb 0"]);
-    await_protection(&dir, "room_bytes", json!(0));
     assert!(!was_settled(&dir, 1));
     await_protection(&dir, "protected", json!(false));
     until(|| get(&dir, "a1", "/metrics").1.contains("\nmeridian_unprotected 1"));
 
     lab(&dir, &["kill a"]);
     await_a_wait_for(&dir, "the witness lacks entries");
-    lab(&dir, &["start a", "repair witness"]);
+    lab(&dir, &["start a"]);
     assert!(was_settled(&dir, 1));
-    await_protection(&dir, "protected", json!(true));
-    assert_eq!(dir.lab().running().unwrap().len(), 7);
 }
 
 /// The witness has the position of the transfer, and so shows that the site's disks are old.

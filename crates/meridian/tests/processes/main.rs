@@ -20,6 +20,7 @@ mod false_witness;
 mod frozen;
 mod full_disks;
 mod full_size;
+mod full_witness;
 mod fuzzing;
 mod harness;
 mod holds;

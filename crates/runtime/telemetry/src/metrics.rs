@@ -123,7 +123,7 @@ impl Gauges {
             );
             self.one(
                 "witness_room_bytes",
-                "While a site serves alone, how much more the witness can store.",
+                "While a site serves alone, how much more the witness can store before new transfers are refused.",
                 protection.room_bytes as f64,
             );
         }

@@ -115,6 +115,7 @@ mod tests {
                 topology_version: 0,
                 moving: false,
                 out_of_space: false,
+                protection_waived: false,
                 standby: None,
                 protection: None,
                 lost_ledger: None,

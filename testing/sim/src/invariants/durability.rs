@@ -73,8 +73,8 @@ impl World<'_> {
         self.partitions().map(in_both_sites).fold(true, |all, one| all & one)
     }
 
-    /// Checks that the witness has stored the position of an entry that a lone site has answered from. If it says
-    /// that the site is protected, the entry itself must be there too, or in the other site.
+    /// Checks that the witness has stored the position of an entry that a lone site has answered from. Unless
+    /// protection has been waived, the entry itself must be there too, or in the other site.
     fn check_witnessed(&self, partition: PartitionId, index: u64) {
         let reference = self.invariants.reference(partition);
         let position = LogId { term: reference.entry(index).expect("it is committed").term, index };
@@ -94,15 +94,14 @@ impl World<'_> {
             self.disks_of(node).any(|disk| disk.holds(group(partition), index, position.term))
         };
         let is_in = |site| (self.setup.possible_nodes & Nodes::of_site(site)).iter().any(holds);
-        // It cannot know of damage to an entry that nobody has asked for.
-        let is_promised = self
-            .replica(W.id(), partition)
-            .is_some_and(|it| it.is_protected && it.durable >= position)
-            && self.view(W.id()).grant.holder().is_some()
-            && self.machine(W.id()).swapped_out.is_empty();
+        // The log that a recovery has kept may be in one site, and the other then has nothing for the witness to continue.
+        let is_inherited = reference.log_cuts.last().is_some_and(|cut| position.term <= cut.term);
+        let is_promised = !self.invariants.protection.was_waived
+            && self.has_witness_kept_its_disk()
+            && !is_inherited;
         check!(
             !is_promised || holds(W.id()) || Site::BOTH.into_iter().all(is_in),
-            "P1: entry {index} of p{} is answered and said to be protected, but only one site has it",
+            "P1: entry {index} of p{} is answered, but only one site has it",
             partition.0
         );
     }

@@ -8,6 +8,7 @@
 //! | `reference` | One correct copy of each partition, with which the replicas are compared |
 //! | `execution` | Each replica's results, and that only stable epochs leave its memory |
 //! | `durability` | That whatever is committed or acknowledged is on enough disks (P1) |
+//! | `protection` | That a lone site which is called protected could be destroyed without a loss |
 //! | `protocol` | The rules behind the promises, such as that a vote is stored before it is sent |
 //! | `quorums` | That a commit does not rest on an acknowledgement that a restart has outdated |
 //! | `double_entry` | That the archives balance, at the end of a run |
@@ -29,6 +30,7 @@ pub mod members;
 mod order;
 mod own_accounts;
 mod payments;
+mod protection;
 mod protocol;
 mod quorums;
 mod reference;
@@ -71,6 +73,7 @@ pub struct Invariants {
     /// For each partition, the last entry that committed while the witness had stored no grant.
     committed_without_grant: BTreeMap<PartitionId, u64>,
     pub protocol: protocol::ProtocolChecks,
+    pub protection: protection::ProtectionChecks,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// Each node's state after its last iteration.
     views: Vec<NodeView>,
@@ -89,6 +92,7 @@ impl Invariants {
             verify_rounds: Default::default(),
             topologies: BTreeMap::new(),
             protocol: Default::default(),
+            protection: Default::default(),
             commits: BTreeMap::new(),
             executed_at: Vec::new(),
             saved_in_site: Default::default(),

@@ -2,9 +2,8 @@
 //! monitor would.
 
 use ledger::OpeningResult;
-use node::Input;
 use replication::{GroupId, Site};
-use service::{Call, Caller, DiskSpace, MemberCall, Mode, Reply, RetryReason};
+use service::{Call, Caller, MemberCall, Mode, Reply, RetryReason};
 
 use super::helpers::P0;
 use super::scripts;
@@ -26,20 +25,7 @@ scripts![
     full_disks_keep_no_log_for_an_absent_node,
 ];
 
-/// Lets half a second pass, in which the `short` nodes are within their reserve.
-pub(super) fn report_space(world: &mut World, short: Nodes) {
-    for _ in 0..2 {
-        for node in world.running().iter() {
-            let free_bytes = if short.has(node) { 1 } else { 9 };
-            let space =
-                DiskSpace { size_bytes: 10, free_bytes, reserve_bytes: 2, seconds_left: None };
-            world.give(node, Input::DiskSpace(space));
-        }
-        world.run(ms(250));
-    }
-}
-
-fn expect_disk_full_at(world: &mut World, gateway: Nodes) {
+pub(super) fn expect_disk_full_at(world: &mut World, gateway: Nodes) {
     let transfer = Call::Transfer(world.clients.workload.probe_transfer(P0));
     let reply = world.reply_to(gateway, transfer);
     check!(reply == Reply::Retry(RetryReason::DiskFull), "a new transfer got {reply:?}");
@@ -50,7 +36,7 @@ fn full_disks_refuse_only_new_transfers_until_they_are_freed(world: &mut World) 
     let first = world.reply_to(A1, decided.clone());
     check!(matches!(first, Reply::Decided { .. }), "a healthy cluster answered {first:?}");
     for _ in 0..3 {
-        report_space(world, ALL);
+        world.report_space(ALL);
     }
     let archive_end =
         |world: &World| world.executor(A1.id(), P0).map(|it| it.partition().archive_end());
@@ -65,36 +51,36 @@ fn full_disks_refuse_only_new_transfers_until_they_are_freed(world: &mut World) 
         let mode = world.node(gateway.id()).map(|it| it.status().mode);
         check!(mode == Some(Mode::Degraded), "the mode is {mode:?} while transfers are refused");
     }
-    report_space(world, ALL);
+    world.report_space(ALL);
     check!(archive_end(world) == before, "the archive grew within the reserve");
-    report_space(world, W);
+    world.report_space(W);
     world.expect_service();
 }
 
 fn full_disks_refuse_a_members_new_account(world: &mut World) {
     let member = 1.try_into().expect("it is a member's number");
     let open = MemberCall::Open(987_654.try_into().expect("it is an account's number"));
-    report_space(world, ALL);
+    world.report_space(ALL);
     let call = world.call(A1.id(), Caller::Member(member), Call::Member(member, open.into()));
     world.expect("the gateway replies", |world| world.clients.reply(call).is_some());
     let reply = world.clients.reply(call);
     check!(reply == Some(&Reply::Retry(RetryReason::DiskFull)), "the opening got {reply:?}");
-    report_space(world, W);
+    world.report_space(W);
 }
 
 fn one_full_disk_stops_nothing(world: &mut World) {
-    report_space(world, A1);
+    world.report_space(A1);
     world.expect_service_at(A1);
     world.kill(A1);
     world.expect_service();
 }
 
 fn full_site_stops_new_transfers_until_it_is_evicted(world: &mut World) {
-    report_space(world, B);
+    world.report_space(B);
     expect_disk_full_at(world, A1);
     world.evict(Site::B);
     world.expect("site A serves alone", |world| world.holder() == Some(Site::A));
-    report_space(world, B);
+    world.report_space(B);
     world.expect_service_at(A);
 }
 
@@ -103,7 +89,7 @@ fn sidelined_node_with_room_lets_the_ledger_spare_a_full_one(world: &mut World) 
     world.expect_service_at(A);
     world.slow_disks(A3, ms(60));
     world.reach("a3 is sidelined", |world| world.sidelined() == A3);
-    report_space(world, A2);
+    world.report_space(A2);
     world.require("a3 is still sidelined", world.sidelined() == A3);
     let transfer = Call::Transfer(world.clients.workload.probe_transfer(P0));
     let reply = world.reply_to(A1, transfer);
@@ -115,34 +101,34 @@ fn full_disks_keep_their_reserve_although_they_are_slow(world: &mut World) {
     let full = world.rng.pick(&[A3 | B3, B]);
     world.slow_disks(full, ms(150));
     world.reach("they are removed", |world| world.sidelined() == full || world.holder().is_some());
-    report_space(world, full);
-    report_space(world, full);
+    world.report_space(full);
+    world.report_space(full);
     expect_disk_full_at(world, A1);
-    report_space(world, W);
+    world.report_space(W);
 }
 
 fn full_disks_answer_the_replay_of_an_opening(world: &mut World) {
     let opening = open_new_accounts(vec![world.openings()[0]]);
-    report_space(world, ALL);
+    world.report_space(ALL);
     let reply = world.reply_to(B2, opening);
     check!(reply == Reply::Opened(vec![OpeningResult::Opened]), "the replay got {reply:?}");
-    report_space(world, W);
+    world.report_space(W);
 }
 
 /// Even a gateway that has restarted since refuses.
 fn node_that_exited_for_space_leaves_no_other_to_spare(world: &mut World) {
-    report_space(world, B3);
+    world.report_space(B3);
     world.kill(B3);
-    (0..6).for_each(|_| report_space(world, W));
+    (0..6).for_each(|_| world.report_space(W));
     world.expect_service_at(A1);
     world.restart(A3);
-    (0..6).for_each(|_| report_space(world, B2));
+    (0..6).for_each(|_| world.report_space(B2));
     expect_disk_full_at(world, A1);
     expect_disk_full_at(world, A3);
     world.start(B3);
-    (0..6).for_each(|_| report_space(world, B2));
+    (0..6).for_each(|_| world.report_space(B2));
     world.expect_service_at(A1);
-    report_space(world, W);
+    world.report_space(W);
 }
 
 /// Reads go on, and each logs a barrier.
@@ -157,7 +143,7 @@ fn full_disks_keep_no_log_for_an_absent_node(world: &mut World) {
     world.kill(B3);
     let missed = world.disk(A1).last_index(GroupId(0)) + 1;
     for _ in 0..8 {
-        report_space(world, ALL);
+        world.report_space(ALL);
         for _ in 0..20 {
             let read = world.read(A1);
             world.expect("a read is answered", |world| world.is_answered(read));
@@ -168,6 +154,6 @@ fn full_disks_keep_no_log_for_an_absent_node(world: &mut World) {
         check!(!is_kept, "{} keeps its log for b3", name(node.id()));
     }
     world.start(B3);
-    report_space(world, W);
+    world.report_space(W);
     world.expect("b3 catches up", World::is_normal);
 }

@@ -48,8 +48,6 @@ scripts![
     witness_forgets_a_handover_and_meets_the_former_holder,
     witness_restarts_as_the_heir_dies,
     witness_restarts_before_the_heir_is_elected,
-    holder_is_lost_while_the_witness_is_full,
-    witness_that_was_full_protects_the_holder_again,
     holder_is_lost_while_the_other_site_is_down,
     status_promises_no_handover_to_a_site_whose_machines_reach_only_the_witness,
     only_the_witness_has_the_last_entries_after_a_power_loss,
@@ -60,7 +58,7 @@ scripts![
 ];
 
 impl World<'_> {
-    fn protection(&self) -> Protection {
+    pub(super) fn protection(&self) -> Protection {
         self.replicator(W.id()).overview().protection.expect("a site holds the grant")
     }
 
@@ -74,12 +72,12 @@ impl World<'_> {
 }
 
 /// Keeps the witness's entries from those who ask for them.
-fn is_pulled_from_witness(packet: &Envelope) -> bool {
+pub(super) fn is_pulled_from_witness(packet: &Envelope) -> bool {
     matches!(packet.raft_message(), Some(Message::PulledSealed { .. }))
 }
 
 /// As in production, a log keeps what an absent site has missed in minutes, and the witness can be sent that again.
-fn keep_long_logs(world: &mut World) {
+pub(super) fn keep_long_logs(world: &mut World) {
     world.setup.tuning.replication.retain_absent_bytes = 1 << 20;
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
@@ -462,38 +460,6 @@ fn witness_restarts_before_the_heir_is_elected(world: &mut World) {
     world.network.hold = None;
     world.expect("the grant goes back", |world| world.holder() == Some(Site::A));
     world.expect_service_at(A);
-}
-
-/// Site B gets no entries, so the witness's space runs out. Site A serves on.
-fn fill_the_witness(world: &mut World) {
-    world.setup.tuning.replication.witness_bytes_max = 100_000;
-    keep_long_logs(world);
-    world.hold(is_pulled_from_witness);
-    cut_off_site_b(world);
-    world.require("site A is protected at first", world.protection().is_protected);
-    world.reach("the witness is full", |world| world.protection().is_full);
-    world.expect_service_at(A);
-    let Protection { is_protected, has_heir, bytes, bytes_max, .. } = world.protection();
-    check!(!is_protected && !has_heir, "the status says {:?}", world.protection());
-    check!(bytes < bytes_max * 5 / 4, "the witness keeps {bytes} bytes");
-    world.network.hold = None;
-}
-
-fn holder_is_lost_while_the_witness_is_full(world: &mut World) {
-    fill_the_witness(world);
-    world.cut(A, W);
-    world.wait_about_a_second();
-    world.expect_refusal_at(B);
-    world.expect_reason(B1, "site b cannot take over: the witness lacks entries");
-    world.reconnect(A, W);
-    world.expect_service_at(A);
-}
-
-fn witness_that_was_full_protects_the_holder_again(world: &mut World) {
-    fill_the_witness(world);
-    world.expect("site B is the heir again", |world| world.protection().has_heir);
-    world.wait(500..=600);
-    world.expect_handover();
 }
 
 /// Site B was no heir, so a restarted witness could have let site A go on without hearing from it.

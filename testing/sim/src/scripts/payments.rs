@@ -12,7 +12,6 @@ use service::{
     Call, Caller, Chain, Cursor, FeedQuery, PaymentCall, PaymentHistory, PaymentReply, Reply,
 };
 
-use super::full_disks::report_space;
 use super::helpers::append;
 use super::scripts;
 use crate::clock::{WallClock, ms};
@@ -295,7 +294,7 @@ fn posts_compete_for_the_room_in_an_account(world: &mut World) {
 fn hold_is_posted_or_voided_although_the_disks_are_full(world: &mut World) {
     begin_payments_and_quiesce(world);
     let [posted, voided] = [(); 2].map(|()| begin(world, 0, &[(1, 10)], 9));
-    report_space(world, ALL);
+    world.report_space(ALL);
     for (id, ending, outcome) in
         [(posted, POST, Settled), (voided, FollowUp::Void(Default::default()), Voided)]
     {
@@ -306,7 +305,7 @@ fn hold_is_posted_or_voided_although_the_disks_are_full(world: &mut World) {
     world.expect("the return is answered", |world| world.clients.reply(call).is_some());
     let reply = world.clients.reply(call);
     check!(reply == Some(&Reply::Retry(service::RetryReason::DiskFull)), "a return gets {reply:?}");
-    report_space(world, W);
+    world.report_space(W);
 }
 
 const DAY_MS: i64 = 86_400_000;

@@ -128,7 +128,7 @@ impl ExecutionStage {
         let Self { state_transfers, clocks, config, outbox, .. } = self;
         let mut status =
             status::status(overview, state_transfers, clocks, topology, config.me, outbox.now);
-        self.reserve.add_to(&mut status, topology, outbox);
+        self.reserve.add_to(&mut status, topology, self.replicator.witness_room(), outbox);
         if config.me != topology.witness() && !self.replicator.is_loss_proved() {
             let serves_feeds = self.is_led() && !self.replicator.is_isolated();
             self.resumption.add_to(&mut status, serves_feeds, outbox.now);

@@ -65,6 +65,7 @@ impl ExecutionStage {
         (self.outbox.now, self.outbox.wall_clock) = (now, wall_clock);
         self.read_clocks();
         self.review_trial();
+        self.reserve.review(self.replicator.witness_room(), &mut self.outbox);
         match scope {
             Scope::Intake => self.check_memory()?,
             Scope::Full => {

@@ -82,6 +82,7 @@ impl ReplicationStage {
         let (replicator, now) = (&mut self.replicator, self.now);
         match done {
             Done::LogWritten(took) => return replicator.log_written(now, took),
+            Done::LogFull => return replicator.log_full(now),
             Done::LogRead(read, entries) => return replicator.log_read(read, entries),
             Done::Released(partition) => return replicator.released(group(partition)),
             // Execution starts a replica only if the topology still assigns it to this node.

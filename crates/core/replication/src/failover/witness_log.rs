@@ -11,14 +11,13 @@
 
 use std::collections::VecDeque;
 use std::mem::take;
-use std::time::Duration;
 
 use crate::cluster_view::ClusterView;
 use crate::disk::{Entry, GroupWrite, LogRead};
 use crate::effect::Effect;
+use crate::failover::witness_scrub::Scrub;
 use crate::liveness::clock::Time;
 use crate::log::entry_id::EntryId;
-
 use crate::packet::{Message, SealedAppend};
 use crate::replica_status::{KeptEntries, ReplicaStatus};
 use crate::sealed_entry::SealedEntry;
@@ -28,9 +27,6 @@ use crate::topology::{GroupId, NodeId, Site};
 const STEPS: u64 = 4096;
 /// What an entry takes beyond its own bytes: its share of a write's header, and its place in the index.
 const ENTRY_OVERHEAD: u64 = 512;
-/// The run counts as damaged once reads have failed for this long. It is then sent again, which leaves the site
-/// unprotected for a while, so one failure is not enough.
-const DAMAGED_AFTER: Duration = Duration::from_secs(1);
 
 pub struct WitnessLog {
     group: GroupId,
@@ -46,8 +42,9 @@ pub struct WitnessLog {
     pub durable: Option<KeptEntries>,
     /// Each replica's last request, while it waits for the disk.
     pulls: Vec<(NodeId, LogRead)>,
-    /// The index at which a read has failed, and from when that counts as damage, until one succeeds there.
-    unreadable: Option<(u64, Time)>,
+    scrub: Scrub,
+    /// What was known of the run on the disk when it was discarded, until the disk has dropped it too.
+    durable_scrub: Option<Scrub>,
 }
 
 impl WitnessLog {
@@ -62,17 +59,19 @@ impl WitnessLog {
             written: kept,
             durable: kept,
             pulls: Vec::new(),
-            unreadable: None,
+            scrub: Scrub::default(),
+            durable_scrub: None,
         }
     }
 
+    /// Whether the run on the disk is.
     pub fn is_damaged(&self, now: Time) -> bool {
-        self.unreadable.is_some_and(|(_, from)| now >= from)
+        self.durable_scrub.unwrap_or(self.scrub).is_damaged(now)
     }
 
     /// The disk has lost its last writes, so later entries would not follow those that it has. It may still be read.
     pub fn note_lost_end(&mut self) {
-        self.unreadable = self.kept.map(|_| (u64::MAX, Time::ZERO));
+        self.scrub.has_lost_end = self.kept.is_some();
     }
 
     /// Takes entries from the leader of `term`, and returns the end of the run, which is then in that leader's log.
@@ -87,7 +86,7 @@ impl WitnessLog {
         let named = || [previous].into_iter().chain(entries.iter().map(|entry| entry.id));
         let place_of = |wanted: EntryId| named().position(|entry| entry == wanted);
         let last = named().last()?.position.index;
-        let known = match self.kept.filter(|_| !self.is_damaged(cluster.now())) {
+        let known = match self.kept.filter(|_| !self.scrub.is_damaged(cluster.now())) {
             Some(kept) if let Some(place) = place_of(kept.end) => place,
             // It is late, or repeated. Taking it would drop entries that have been acknowledged.
             Some(kept) if kept.term == term && last < kept.end.position.index => {
@@ -101,6 +100,16 @@ impl WitnessLog {
                 self.cut_back_to(kept.committed);
                 place
             }
+            // The same, for a leader whose log begins after that commit. An entry of the run's own term is in the run.
+            Some(kept)
+                if kept.term < term
+                    && previous.position.term == kept.term
+                    && (kept.committed.position.index..kept.end.position.index)
+                        .contains(&previous.position.index) =>
+            {
+                self.cut_back_to(previous);
+                0
+            }
             kept if begins_run
                 && kept.is_none_or(|kept| kept.end.position.index <= previous.position.index) =>
             {
@@ -113,12 +122,16 @@ impl WitnessLog {
             _ => return None,
         };
         let kept = self.kept.as_mut()?;
-        (kept.term, kept.shared) = (term, kept.shared.max(shared));
+        kept.term = term;
+        // The index in a batch that may begin a run can be old, which only a new run has nothing better than.
+        if !begins_run {
+            kept.learn(shared);
+        }
         let is_committed = |entry: &EntryId| entry.position.index <= committed;
         kept.committed = named().filter(is_committed).fold(kept.committed, later);
         for sealed in entries.into_iter().skip(known) {
             let (id, size) = (sealed.id, sealed.bytes.len() as u64 + ENTRY_OVERHEAD);
-            let has_room = |(_, bytes): &mut _| *bytes < cluster.tuning().witness_bytes_max / STEPS;
+            let has_room = |(_, bytes): &mut _| *bytes < step_bytes(cluster);
             let before = self.steps.pop_back_if(has_room).map_or(0, |(_, bytes)| bytes);
             self.steps.push_back((id, before + size));
             (kept.end, kept.bytes) = (id, kept.bytes + size);
@@ -139,8 +152,16 @@ impl WitnessLog {
     }
 
     fn discard(&mut self) {
-        let (written, durable) = (self.written, self.durable);
-        *self = Self { clear: true, written, durable, ..Self::new(self.group, None) };
+        let (written, durable, durable_scrub) =
+            (self.written, self.durable, self.durable_scrub.or(Some(self.scrub)));
+        *self =
+            Self { clear: true, written, durable, durable_scrub, ..Self::new(self.group, None) };
+    }
+
+    /// The disk has refused a write, so the run is again what the disk has.
+    pub fn abandon_write(&mut self) {
+        let scrub = self.durable_scrub.unwrap_or(self.scrub).without_read();
+        *self = Self { scrub, ..Self::new(self.group, self.durable) };
     }
 
     /// Drops what two replicas of each site have committed, and the whole run once no site serves alone.
@@ -149,26 +170,41 @@ impl WitnessLog {
         let committed = |site| second_in(cluster, self.group, site, |it| it.committed.index);
         let shared = committed(Site::A).min(committed(Site::B)).unwrap_or(0);
         while let Some((last, bytes)) =
-            self.steps.pop_front_if(|(it, _)| it.position.index <= shared)
+            take_front(&mut self.steps, cluster, self.group, *kept, shared)
         {
             (kept.after, kept.committed) = (last, later(kept.committed, last));
             (kept.bytes, kept.shared) = (kept.bytes - bytes, kept.shared.max(last.position.index));
             self.compact_below = Some(last.position.index + 1);
         }
-        self.unreadable.take_if(|(index, _)| *index <= kept.after.position.index);
+        self.scrub.forget_outside(*kept);
         if self.steps.is_empty() && cluster.grant().released {
             self.discard();
         }
     }
 
+    /// Asks the disk for the scrub's next read, and returns whether one was due.
+    pub fn scrub(&mut self, cluster: &mut ClusterView) -> bool {
+        let run = self.readable().zip(self.kept);
+        let run = run.map(|(durable, kept)| KeptEntries { after: kept.after, ..durable });
+        let read = run.and_then(|run| self.scrub.next_read(cluster.now(), self.group, run));
+        read.map(|read| cluster.emit(Effect::ReadLog(read))).is_some()
+    }
+
+    /// The run on the disk, unless some of its entries are about to be replaced. Those must not pass for the later ones.
+    fn readable(&self) -> Option<KeptEntries> {
+        self.durable.filter(|durable| {
+            [self.kept, self.written]
+                .iter()
+                .all(|next| next.is_some_and(|it| it.term == durable.term))
+        })
+    }
+
     /// Asks the disk for the entries after this index, or for the first ones if the run begins later.
     pub fn pull(&mut self, cluster: &mut ClusterView, node: NodeId, after: u64) {
-        let Some(durable) = self.durable else { return };
-        // The disk may still have entries that are about to be replaced, which must not pass for the later ones.
-        let goes_on = |next: Option<KeptEntries>| next.is_some_and(|it| it.term == durable.term);
+        let Some(durable) = self.readable() else { return };
         let from = after.max(durable.after.position.index).saturating_add(1);
         let to = durable.end.position.index + 1;
-        if from < to && goes_on(self.kept) && goes_on(self.written) {
+        if from < to {
             let bytes_max = cluster.tuning().append_bytes_max as usize;
             let read = LogRead { group: self.group, from, to, bytes_max };
             self.pulls.retain(|&(waiting, _)| waiting != node);
@@ -185,17 +221,14 @@ impl WitnessLog {
         read: LogRead,
         entries: &[Entry],
     ) {
-        let Some((durable, kept)) = self.durable.zip(self.kept) else { return };
         let waiting = self.pulls.extract_if(.., |(_, asked)| asked.from == read.from);
         let waiting: Vec<_> = waiting.map(|(node, _)| node).collect();
+        self.scrub.note_read(cluster.now(), read.from, entries.len() as u64, !waiting.is_empty());
+        let Some((durable, kept)) = self.durable.zip(self.kept) else { return };
+        self.scrub.forget_outside(kept);
         if entries.is_empty() {
-            if !waiting.is_empty() && read.from > kept.after.position.index {
-                self.unreadable.get_or_insert((read.from, cluster.now() + DAMAGED_AFTER));
-            }
             return;
         }
-        self.unreadable
-            .take_if(|(index, _)| (read.from..read.from + entries.len() as u64).contains(index));
         for node in waiting {
             let entries = entries.iter().map(SealedEntry::from_stored).collect();
             let message = Message::PulledSealed { last: durable.end.position, entries };
@@ -223,7 +256,42 @@ impl WitnessLog {
 
     pub fn finish_write(&mut self) {
         self.durable = self.written;
+        self.durable_scrub.take_if(|_| !self.clear);
     }
+}
+
+fn step_bytes(cluster: &ClusterView) -> u64 {
+    (cluster.tuning().witness_bytes_max / STEPS).max(1)
+}
+
+/// Takes the first step if it ends by the index `shared`, or else as much of it as does, if that is worth a step.
+/// Returns the last entry and the size of what it has taken.
+///
+/// After a start the whole run is one step, and the other site learns that its last entry is committed only from a
+/// later one. A full witness that waited for that would stay full for ever.
+fn take_front(
+    steps: &mut VecDeque<(EntryId, u64)>,
+    cluster: &ClusterView,
+    group: GroupId,
+    kept: KeptEntries,
+    shared: u64,
+) -> Option<(EntryId, u64)> {
+    let (last, bytes) = steps.front_mut()?;
+    if last.position.index <= shared {
+        return steps.pop_front();
+    }
+    // Only up to its own commit is the run known to have the same entries as the replicas.
+    let replicas = cluster.group_config(group).data().iter();
+    let commits = replicas.filter_map(|node| Some(cluster.status(node, group)?.committed_entry()));
+    let end = shared.min(kept.committed.position.index);
+    let through =
+        commits.chain([kept.committed]).filter(|it| it.position.index <= end).reduce(later)?;
+    let count = |entry: EntryId| entry.position.index.saturating_sub(kept.after.position.index);
+    // The sizes of single entries are not kept, so this takes them to be alike.
+    let share = u128::from(*bytes) * u128::from(count(through)) / u128::from(count(*last).max(1));
+    let share = u64::try_from(share).ok().filter(|&share| share >= step_bytes(cluster))?;
+    *bytes -= share;
+    Some((through, share))
 }
 
 fn later(one: EntryId, other: EntryId) -> EntryId {

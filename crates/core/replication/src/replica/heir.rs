@@ -93,12 +93,14 @@ impl Replica {
     }
 
     /// Whether this replica's site lacks the grant and hears no leader, so that only the witness has news of the log.
+    ///
+    /// A leader of an earlier term than the witness's entries has been deposed, although it may never hear of that.
     pub(super) fn follows_witness(&self, cluster: &ClusterView) -> bool {
+        let Some(kept) = cluster.witness_report(self.group).kept else { return false };
+        let mut statuses = cluster.data_statuses(self.group);
         cluster.is_excluded(self.me)
-            && cluster.witness_report(self.group).kept.is_some()
-            && !cluster
-                .data_statuses(self.group)
-                .any(|(node, it)| it.leads && cluster.is_holder(node))
+            && !statuses
+                .any(|(node, it)| it.leads && it.term >= kept.term && cluster.is_holder(node))
     }
 
     /// Steps down if the holder has elected another leader. Nothing else would tell this one during a cut.

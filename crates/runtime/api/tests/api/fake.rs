@@ -367,6 +367,7 @@ impl State {
             topology_version: 0,
             moving: false,
             out_of_space: false,
+            protection_waived: false,
             protection: None,
             lost_ledger: None,
             unconfirmed: Default::default(),

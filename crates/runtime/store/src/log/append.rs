@@ -18,8 +18,7 @@ use super::manifest::{Manifest, Origin};
 use super::marks::Marker;
 use super::record::{self, Label};
 use super::sector::{self, BODY_LEN, PAGE_LEN, SECTOR_LEN};
-use super::{Log, WITNESS_SEGMENT_LEN_MAX, segment};
-use crate::error::is_disk_full;
+use super::{Log, NoRoom, WITNESS_SEGMENT_LEN_MAX, segment};
 
 /// A buffer that one large write has made longer than this is not kept.
 const BUFFER_LEN_MAX: usize = 8 << 20;
@@ -93,7 +92,7 @@ impl Appender {
         }
         let mut batch = batch.unwrap_or_else(|| take(&mut self.batch));
         let written = self.try_append(log, write, &mut batch);
-        self.has_failed = written.is_err();
+        self.has_failed = written.as_ref().is_err_and(|error| !NoRoom::is(error));
         batch.entries.clear();
         batch.stream.clear();
         batch.stream.shrink_to(BUFFER_LEN_MAX);
@@ -103,6 +102,8 @@ impl Appender {
 
     fn try_append(&mut self, log: &Log, write: LogWrite, batch: &mut Batch) -> io::Result<Written> {
         let LogWrite { mut node_state, groups } = write;
+        let may_be_refused = log.is_witness && groups.iter().any(|it| !it.entries.is_empty());
+        let manifest_if_refused = may_be_refused.then(|| self.manifest.clone());
         self.manifest.serial += 1;
         let serial = self.manifest.serial;
         self.add_groups(&groups, batch);
@@ -118,21 +119,18 @@ impl Appender {
             node_state = node_state.or_else(|| log.node_state());
             batch.stream.truncate(entries_len);
             self.add_end(node_state.as_deref(), &mut batch.stream);
-            while let Err(error) = self.begin_segment(log, segment::len_for(sectors(batch))) {
-                if !(log.is_witness && is_disk_full(&error)) {
-                    return Err(error);
-                }
-                // The witness does without this write's entries first, and then without older ones.
-                if !batch.entries.is_empty() {
-                    tracing::error!("the disk is full, so the witness stores only positions");
-                    batch.entries.clear();
-                    batch.stream.drain(..entries_len);
-                } else if !log
-                    .give_up_a_segment(&[self.kept_from, self.last_segment.unwrap_or(0)])?
-                {
-                    return Err(error);
-                }
+        }
+        let new_segment_len = begins_segment.then(|| segment::len_for(sectors(batch)));
+        if let Some(manifest) = manifest_if_refused {
+            if !log.find_room_for_entries(new_segment_len, self.kept_from)? {
+                self.manifest = manifest;
+                return Err(io::Error::other(NoRoom));
             }
+        } else if let Some(len) = new_segment_len.filter(|_| log.is_witness) {
+            log.find_room_for_positions(len, self.last_segment.unwrap_or(0))?;
+        }
+        if let Some(len) = new_segment_len {
+            self.begin_segment(log, len)?;
         }
         let open = self.open.as_mut().expect("a segment has been begun");
         let start = open.used * BODY_LEN;

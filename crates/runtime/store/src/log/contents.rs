@@ -102,6 +102,18 @@ impl Located {
         Self { missing: None, ..self }
     }
 
+    /// Counts the entries of a file that has lost its name as missing.
+    pub fn up_to_a_deleted_file(mut self) -> io::Result<Self> {
+        for (place, stretch) in self.stretches.iter().enumerate() {
+            if stretch.is_file_deleted()? {
+                self.missing = Some(stretch.first);
+                self.stretches.truncate(place);
+                break;
+            }
+        }
+        Ok(self)
+    }
+
     /// If an entry is damaged or missing, it stops there and fails.
     pub fn read_into(&self, entries: &mut Vec<Entry>) -> io::Result<()> {
         for stretch in &self.stretches {

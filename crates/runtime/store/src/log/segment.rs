@@ -5,6 +5,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -81,10 +82,10 @@ impl Segment {
         Self { number, file: file.into(), len, used: 0, unsearched_until: None, runs: Vec::new() }
     }
 
-    /// Takes the index of the same file, or none if that could not be read.
-    pub fn finish_search(&mut self, searched: Option<Self>) {
+    /// Takes the index of the same file.
+    pub fn finish_search(&mut self, searched: Self) {
         self.unsearched_until = None;
-        self.runs = searched.map(|segment| segment.runs).unwrap_or_default();
+        self.runs = searched.runs;
     }
 
     pub fn used_len(&self) -> u64 {
@@ -172,6 +173,10 @@ impl Run {
 impl Stretch {
     pub fn indexes(&self) -> Range<u64> {
         self.first..self.first + self.places.len() as u64
+    }
+
+    pub fn is_file_deleted(&self) -> io::Result<bool> {
+        Ok(self.file.metadata()?.nlink() == 0)
     }
 
     pub fn entry(&self, index: u64) -> io::Result<Entry> {

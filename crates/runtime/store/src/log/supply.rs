@@ -3,7 +3,7 @@
 //! | Name | Is |
 //! |---|---|
 //! | `*.draft` | Being filled with blank sectors |
-//! | `NUMBER.spare` | Free, and waiting to be used under a new number, which makes all its sectors old |
+//! | `NUMBER.spare` | Free, and waiting to be used under a new number, which makes all its sectors old. The witness uses its spares only when its disk is full |
 //! | `NUMBER.wal` | A segment |
 //!
 //! Invariant: a file gets a segment's name only once all its sectors are valid and durable, and that name
@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 use parking_lot::Mutex;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{Advice, fadvise};
 
 use super::sector::{self, PAGE_LEN, SECTOR_LEN, Sector};
 use super::segment::{self, Segment};
@@ -26,8 +26,8 @@ const SPARE: &str = "spare";
 const SPARES_MAX: usize = 12;
 /// One is not enough, because it would have to be ready exactly when the last is full.
 const READY_WANTED: usize = 2;
-/// The drafts of the upkeep, and of a write that has found no segment ready.
-const DRAFTS: [&str; 2] = ["next.draft", "urgent.draft"];
+/// The drafts of the upkeep, of a write that has found no segment ready, and of a new spare.
+const DRAFTS: [&str; 3] = ["next.draft", "urgent.draft", "spare.draft"];
 
 /// Is called with the length of each step of the work, and may pause.
 pub type OnStep<'a> = &'a mut dyn FnMut(usize) -> io::Result<()>;
@@ -61,10 +61,18 @@ impl Supply {
             if let Some(segment) = self.ready.lock().pop_front() {
                 return Ok(segment);
             }
-            let (draft, len) = (self.dir.join(DRAFTS[1]), len.max(STEP_LEN as u64));
-            write_blank(&draft, len, len as usize, &mut |_| Ok(()))?;
-            self.make_ready(&draft)?;
+            self.ensure_ready(len)?;
         }
+    }
+
+    /// Makes a short segment of at least `len`, unless one that long is ready.
+    pub fn ensure_ready(&self, len: u64) -> io::Result<()> {
+        if self.ready.lock().iter().any(|segment| segment.len >= len) {
+            return Ok(());
+        }
+        let (draft, len) = (self.dir.join(DRAFTS[1]), len.max(STEP_LEN as u64));
+        write_blank(&draft, len, len as usize, &mut |_| Ok(()))?;
+        self.make_ready(&draft)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -83,6 +91,11 @@ impl Supply {
             }
             self.delete(&spare, reaper)?;
         }
+        self.prepare_new(len, on_step)
+    }
+
+    /// Makes a new file ready, and leaves the spares alone.
+    pub fn prepare_new(&self, len: u64, on_step: OnStep) -> io::Result<()> {
         let draft = self.dir.join(DRAFTS[0]);
         write_blank(&draft, len, STEP_LEN, on_step)?;
         self.make_ready(&draft)
@@ -90,7 +103,16 @@ impl Supply {
 
     /// Makes a segment ready again under a new number, or deletes it if it is damaged.
     pub fn reuse(&self, segment: Segment, on_step: OnStep) -> io::Result<()> {
-        let path = segment.file.path();
+        self.reuse_file(segment.file.path(), on_step)
+    }
+
+    /// Does the same with a spare, and returns whether there was one.
+    pub fn reuse_spare(&self) -> io::Result<bool> {
+        let Some(spare) = self.take_spare() else { return Ok(false) };
+        self.reuse_file(&spare, &mut |_| Ok(())).map(|()| true)
+    }
+
+    fn reuse_file(&self, path: &Path, on_step: OnStep) -> io::Result<()> {
         if is_reusable(path, 0, on_step)? {
             return self.make_ready(path);
         }
@@ -104,12 +126,33 @@ impl Supply {
         is_worth_keeping: bool,
         reaper: &Reaper,
     ) -> io::Result<()> {
-        let (path, mut spares) = (segment.file.path(), self.spares.lock());
-        if !is_worth_keeping || spares.len() >= SPARES_MAX {
-            return self.delete(path, reaper);
+        if !is_worth_keeping || self.spare_count() >= SPARES_MAX {
+            return self.delete(segment.file.path(), reaper);
         }
-        let spare = segment::path(&self.dir, segment.number, SPARE);
-        fs_err::rename(path, &spare).map(|()| spares.push(spare))
+        self.keep_as_spare(segment)
+    }
+
+    pub fn keep_as_spare(&self, segment: Segment) -> io::Result<()> {
+        self.add_spare(segment.file.path(), segment.number)
+    }
+
+    /// Makes a short new file a spare.
+    pub fn make_spare(&self) -> io::Result<()> {
+        let draft = self.dir.join(DRAFTS[2]);
+        write_blank(&draft, STEP_LEN as u64, STEP_LEN, &mut |_| Ok(()))?;
+        let mut last_number = self.last_number.lock();
+        *last_number += 1;
+        self.add_spare(&draft, *last_number)?;
+        sync_dir(&self.dir)
+    }
+
+    pub fn spare_count(&self) -> usize {
+        self.spares.lock().len()
+    }
+
+    fn add_spare(&self, from: &Path, number: u32) -> io::Result<()> {
+        let spare = segment::path(&self.dir, number, SPARE);
+        fs_err::rename(from, &spare).map(|()| self.spares.lock().push(spare))
     }
 
     fn take_spare(&self) -> Option<PathBuf> {
@@ -144,8 +187,9 @@ pub fn drop_from_cache(file: &File) {
 
 fn write_blank(path: &Path, len: u64, step_len: usize, on_step: OnStep) -> io::Result<()> {
     let (file, mut pages) = (File::create(path)?, Vec::new());
-    // This only keeps the file in one piece. The writes below find out if there is no room.
-    let _ = fallocate(&file, FallocateFlags::empty(), 0, len);
+    // This only keeps the file in one piece. The writes below find out if there is no room. It goes through the
+    // C library, where a lab can refuse it for a disk that is not really full.
+    let _ = fs2::FileExt::allocate(file.file(), len);
     for start in (0..len as usize).step_by(step_len) {
         pages.clear();
         sector::push_blank(&mut pages, start / SECTOR_LEN, step_len.min(len as usize - start));

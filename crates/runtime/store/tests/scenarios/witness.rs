@@ -10,7 +10,7 @@ use node::disk::{Done, Job};
 use replication::GroupId;
 use replication::disk::{Entry, GroupWrite, LogRead, LogWrite};
 
-use crate::log_files::{MARKS, SECTOR, Snapshot, end_of, log_len, newest_file, segments, written};
+use crate::log_files::{MARKS, SECTOR, Snapshot, end_of, log_len, newest_file, written};
 use crate::machine::{Machine, cut, entries, flip, overwrite, wait_until};
 
 /// Logs these indexes in two groups, 200 kB at a time.
@@ -47,10 +47,25 @@ fn position(state: u8) -> GroupWrite {
     GroupWrite { state: vec![state; 20_000], ..entries(0, 0..0, 1) }
 }
 
+const DRAFTS: [&str; 3] = ["log/next.draft", "log/urgent.draft", "log/spare.draft"];
+
+/// From now on the log can make no new file, until its next start.
 fn fill_disk(machine: &Machine) {
-    for draft in ["log/next.draft", "log/urgent.draft"] {
+    for draft in DRAFTS {
         wait_until("no draft is being made", || symlink("/dev/full", machine.path(draft)).is_ok());
     }
+}
+
+/// Logs entries of one group from this index on, until a write is refused. Returns the index of its first entry.
+fn store_until_refused(machine: &Machine, from: u64) -> u64 {
+    let is_refused = |&first: &u64| {
+        let groups = vec![GroupWrite { state: vec![9], ..entries(0, first..first + 100, 1) }];
+        matches!(machine.run(Job::WriteLog(LogWrite { node_state: None, groups })), Done::LogFull)
+    };
+    (from..from + 100_000)
+        .step_by(100)
+        .find(is_refused)
+        .expect("the disk takes any number of entries")
 }
 
 #[test]
@@ -154,20 +169,36 @@ fn the_space_of_dropped_entries_is_freed_even_if_no_start_has_read_them() {
 }
 
 #[test]
-fn on_a_full_disk_the_witness_goes_on_storing_positions() {
+fn a_full_disk_refuses_entries_whole_and_positions_overwrite_none() {
     let mut machine = Machine::witness();
     store(&machine, 0..4_000);
-    let is_unused = |file: &&_| end_of(std::path::PathBuf::as_path(file)) == 0;
-    wait_until("two segments are ready", || {
-        segments(&machine).iter().filter(is_unused).count() >= 2
-    });
     fill_disk(&machine);
-    store(&machine, 4_000..12_000);
-    (0..=255).for_each(|state| machine.log([position(state)]));
-    assert!((3_000..12_000).contains(&reach(&machine, 0, 0)), "the oldest entries are kept");
+    let end = store_until_refused(&machine, 4_000);
+    for round in 0..3 {
+        // These are 15 MB, which is more than all the files together.
+        (0..768).for_each(|_| machine.log([position(round)]));
+        assert_eq!([reach(&machine, 0, 0), reach(&machine, 1, 0)], [end, 4_000]);
+        let stored = machine.restart().log;
+        assert!(stored.groups[0].state[0] == round && stored.lost_ends.is_empty());
+        fill_disk(&machine);
+    }
 
-    let stored = machine.restart().log;
-    assert!(stored.groups[0].state[0] == 255 && stored.lost_ends.is_empty());
-    machine.log([GroupWrite { clear: true, ..entries(0, 20_000..20_100, 1) }]);
-    assert_eq!(reach(&machine, 0, 20_000), 20_100);
+    machine.restart();
+    store(&machine, end..end + 1_000);
+    assert_eq!(reach(&machine, 0, 0), end + 1_000);
+}
+
+#[test]
+fn a_new_witness_whose_disk_stays_full_goes_on_storing_positions() {
+    let machine = Machine::witness();
+    fill_disk(&machine);
+    (0..1_000).for_each(|_| machine.log([position(1)]));
+}
+
+#[test]
+fn a_file_that_is_deleted_under_the_running_witness_counts_as_lost() {
+    let machine = Machine::witness();
+    store(&machine, 0..8_000);
+    fs::remove_file(&written(&machine)[2]).unwrap();
+    assert!((1..6_000).contains(&reach(&machine, 0, 0)));
 }
