@@ -27,7 +27,7 @@ func (a *Attacker) loseAHistory() {
 		}
 	}
 	kept := endOfFeed("b1")
-	a.fillTheWitness()
+	a.waiveProtection()
 	a.do("cut", "b:witness")
 	a.do("cut", "a:b")
 	time.Sleep(2 * time.Second)
@@ -38,7 +38,7 @@ func (a *Attacker) loseAHistory() {
 	statement += fmt.Sprint("&cursor=", a.expect(8, "a1", statement, 200).Fields["next"])
 	a.do("wipe", "a")
 	a.do("heal")
-	a.do("repair", "witness")
+	a.endTheWaiver()
 	time.Sleep(2 * time.Second)
 	a.expect(7, "b1", a.pay(90, 34, 1), 503)
 	recovery := a.recoverWithout([]string{"a1", "a2", "a3"})
