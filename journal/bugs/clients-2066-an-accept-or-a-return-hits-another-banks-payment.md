@@ -8,8 +8,8 @@
 
 **Cause.** The debtor's agent was taken for the payer.
 
-**Fix.** [The resolver](../decisions/2060-one-resolver-finds-a-messages-payment.md) treats it only as the likeliest payer. Unless `OrgnlMsgId` confirms that, it tries every member, and acts only if exactly one payment fits.
+**Fix.** [The resolver](../decisions/2060-one-resolver-finds-a-messages-payment.md) tries every member as the payer, and acts only if exactly one payment fits.
 
 **Test.** `check_a_tx_id_that_is_used_twice` in `testing/e2e/test_iso20022_matching.py`, which fails on release 9.
 
-**Cost.** A message with no UETR, no `OrgnlMsgId` and no agent but the debtor's costs a lookup for each member.
+**Cost.** A message with no UETR and no agent but the debtor's costs a lookup for each member.

@@ -29,7 +29,9 @@ An intermediary keeps the UETR, and the ledger takes an ID once. The bank's ques
 If the second pacs.008 never arrived, a question with nothing but the shared IDs still gets the first payment's status, under that payment's `MsgId`. A hub resends a pacs.008 until it has an answer, so it does not ask then.
 
 ## A payer that is not named
-`DbtrAgt` is only the likeliest payer. Looking under every member costs 140 reads in a large house, so that is done only if `OrgnlMsgId` does not confirm the likeliest. Refusing such messages would have broken a documented form.
+`DbtrAgt` is only the likeliest payer, so the gateway looks under every member. Refusing such messages would have broken a documented form.
+The first version stopped at the likeliest if its `MsgId` agreed. That chose wrongly when two banks' counters gave the same `TxId` and the same `MsgId`.
+With 140 members, on four cores of an overloaded machine, an acceptance took 84 ms at the median instead of 58. It also costs the ledger 140 reads, so a busy hub should name `InstdAgt`.
 
 ## Without the stored message
 The hold's reference still confirms an `EndToEndId`, and the ID a `TxId`, and an answer repeats only those. If the relays do not answer, a message whose `MsgId` would have to be compared gets 503.

@@ -90,6 +90,14 @@ def check_a_tx_id_that_is_used_twice(house: House) -> None:
     assert house.balances(12, 56) == [balances[0] - 1000, balances[1]]
     assert house.third.send(own) == "PDNG"
 
+    # Two banks can also have the same MsgId.
+    twin = Payment(has_uetr=False)
+    assert house.third.send(twin.message("pacs.008", (">7<", ">9<"))) == "PDNG"
+    assert (
+        payer.send(twin.message("pacs.008", (">7<", ">9<"), before("Dbtr", agent("InstgAgt", 7)))) == "PDNG"
+    )
+    assert payee.send(twin.message("pacs.002", only_debtors_agent, about("PAY-1"))) == WRONG
+
     assert payer.send(paid.message("pacs.008", ("PAY-1", "TUESDAY"))) == "409 id_already_used"
     amount = '<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">99</IntrBkSttlmAmt></OrgnlTxRef>'
     for edit in (

@@ -20,7 +20,7 @@ use crate::ids;
 use crate::read::{Content, Kind, Labels, Message, Name, Original, quote};
 use crate::relay::Lane;
 
-pub const LOOKUPS_AT_ONCE: usize = 16;
+pub const LOOKUPS_AT_ONCE: usize = 64;
 /// What hubs write into a mandatory field when they do not have its value.
 const PLACEHOLDERS: [&str; 3] = ["NOTPROVIDED", "NONREF", "UNKNOWN"];
 
@@ -73,15 +73,13 @@ impl Gateway {
         };
         let (hop, ends) = (members(&original.hop)?, members(&original.ends)?);
         let claim = &Claim { original, purpose, sender, hop, ends, kind: original.kind(purpose)? };
-        let (likeliest, others) = self.candidates(claim)?;
-        let first = self.try_candidate(claim, likeliest).await;
-        if others.is_empty() || first.as_ref().is_ok_and(|it| claim.has_message_id_of(it)) {
-            return first;
+        let ids = self.candidates(claim)?;
+        if let [only] = ids[..] {
+            return self.try_candidate(claim, only).await;
         }
-        let others = stream::iter(others).map(|id| self.try_candidate(claim, id));
-        let others: Vec<_> = others.buffer_unordered(LOOKUPS_AT_ONCE).collect().await;
-        let mut matches = Vec::new();
-        for result in [first].into_iter().chain(others) {
+        let tries = stream::iter(ids).map(|id| self.try_candidate(claim, id));
+        let (mut tries, mut matches) = (tries.buffer_unordered(LOOKUPS_AT_ONCE), Vec::new());
+        while let Some(result) = tries.next().await {
             matches.extend(unless_refused(result)?);
         }
         match matches.len() {
@@ -103,31 +101,28 @@ impl Gateway {
     }
 
     /// The IDs that the payment may have. One that comes from a `TxId` depends on who paid.
-    fn candidates(&self, claim: &Claim) -> Result<(TransferId, Vec<TransferId>), Problem> {
+    fn candidates(&self, claim: &Claim) -> Result<Vec<TransferId>, Problem> {
         let &Claim { original: Original { name, .. }, sender, hop, ends: [debtors, _], .. } = claim;
         let other = hop.into_iter().flatten().find(|&member| member != sender);
-        let (payer, others) = match (claim.purpose, other, debtors) {
-            _ if matches!(name, Name::Uetr(_)) => (sender, Vec::new()),
-            (Purpose::Recall, ..) => (sender, Vec::new()),
-            (Purpose::RecallAnswer, ..) if sender != self.member => (self.member, Vec::new()),
-            (Purpose::Question, Some(other), _) if hop[0] == Some(other) => (other, Vec::new()),
-            (Purpose::Question, ..) if debtors.is_none_or(|it| it == sender) => {
-                (sender, Vec::new())
-            }
-            (Purpose::Question, Some(other), _) => (other, vec![sender]),
+        let payers = match (claim.purpose, other) {
+            _ if matches!(name, Name::Uetr(_)) => vec![sender],
+            (Purpose::Recall, _) => vec![sender],
+            (Purpose::RecallAnswer, _) if sender != self.member => vec![self.member],
+            (Purpose::Question, Some(other)) if hop[0] == Some(other) => vec![other],
+            (Purpose::Question, _) if debtors.is_none_or(|it| it == sender) => vec![sender],
+            (Purpose::Question, Some(other)) => vec![other, sender],
             // Schemes differ in whether the payee's message swaps the payment's agents.
-            (_, Some(other), _) => (other, Vec::new()),
-            _ if hop == [Some(sender); 2] => (sender, Vec::new()),
+            (_, Some(other)) => vec![other],
+            _ if hop == [Some(sender); 2] => vec![sender],
             // The debtor's agent has usually paid, but any member may have done so on its behalf.
-            (_, None, Some(debtors)) => (debtors, Vec::from_iter(self.directory.members())),
-            (_, None, None) => {
+            _ if debtors.is_some() => Vec::from_iter(self.directory.members()),
+            _ => {
                 let message = "without OrgnlUETR, the message must name the payer's agent as the \
                     directory has it: in InstdAgt, Assgne or OrgnlTxRef/DbtrAgt";
                 return Err(Problem::invalid("invalid_id", message));
             }
         };
-        let others = others.into_iter().filter(|&it| it != payer).map(|it| name.id(it));
-        Ok((name.id(payer), others.collect()))
+        Ok(payers.into_iter().map(|payer| name.id(payer)).collect())
     }
 
     async fn try_candidate(&self, claim: &Claim<'_>, id: TransferId) -> Result<Matched, Failure> {
