@@ -109,6 +109,7 @@ class House:
             self.lab(
                 "start", name, env={"LD_PRELOAD": str(self.shim), "FAULTDISK_FOLDER": str(self.folder / name)}
             )
+        self.lab("start", "relay-far")
 
     def cut_power(self, rng: Random, names: list[str]) -> None:
         self.lab("kill", names[0] if len(names) == 1 else "relays")
