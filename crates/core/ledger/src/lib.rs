@@ -60,7 +60,7 @@ pub use admin::audit_log::AuditLog;
 pub use answers::{Answers, Told};
 pub use books::Books;
 pub use books::directory::{AccountsCursor, AccountsPage};
-pub use books::hold_listing::{HoldsCursor, HoldsPage, HoldsRequest};
+pub use books::hold_listing::{HoldsCursor, HoldsFound, HoldsPage, HoldsRequest, HoldsScan};
 pub use command::{Command, Entry, Event, Mandate, PaymentRequest};
 pub use divergence::Divergence;
 pub use epoch::Step;

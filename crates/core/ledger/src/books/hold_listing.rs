@@ -2,11 +2,22 @@
 //!
 //! The rows have no order that replicas share. So a page finds all the member's rows, by two bytes that
 //! are kept for each, and takes those whose keys come next. It visits no other member's row.
+//!
+//! A member can have half a million rows in a partition, and visiting those takes longer than a transfer may.
+//! So execution only shares the pages that hold them, as it does for a checkpoint. A scanning thread does the rest.
 
-use model::{AccountId, HoldSide, MemberId, OpenHold, TransferId};
+use std::fmt;
+
+use model::{AccountId, Epoch, HoldSide, MemberId, OpenHold, PartitionId, TransferId};
 use serde::{Deserialize, Serialize};
 
-use crate::Books;
+use crate::Partition;
+use crate::books::holds::PayersHolds;
+use crate::books::incoming::Incoming;
+use crate::books::work;
+
+/// So many rows take about a tenth of a millisecond.
+const SHORT_ROWS_MAX: usize = 2_000;
 
 /// The last hold that has been listed. It means the same on every replica, also once that hold has ended.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -34,22 +45,79 @@ pub struct HoldsPage {
     pub next: Option<HoldsCursor>,
 }
 
-impl Books {
-    pub fn holds_of(&self, HoldsRequest { member, side, from, limit }: HoldsRequest) -> HoldsPage {
-        let (is_ahead, limit) = (|it: &OpenHold| HoldsCursor::of(it) > from, usize::from(limit));
-        let mut holds: Vec<_> = match side {
-            HoldSide::Payer => self.holds_paid_by(member).filter(is_ahead).collect(),
-            HoldSide::Payee => self.holds_paid_to(member).filter(is_ahead).collect(),
-        };
-        let has_more = holds.len() > limit;
-        if has_more {
-            holds.select_nth_unstable_by_key(limit, HoldsCursor::of);
-            holds.truncate(limit);
-            holds.shrink_to_fit();
-        }
-        holds.sort_unstable_by_key(HoldsCursor::of);
-        HoldsPage { next: holds.last().filter(|_| has_more).map(HoldsCursor::of), holds }
+/// A partition's part of a member's open holds. It repeats where that begins, and the epoch that the reader
+/// had to see.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct HoldsFound {
+    pub partition: PartitionId,
+    pub from: HoldsCursor,
+    pub after: Option<Epoch>,
+    pub page: HoldsPage,
+}
+
+/// A member's holds at one moment, and the page that is wanted of them. Any thread can run it.
+#[derive(Clone, Debug, Serialize)]
+pub struct HoldsScan {
+    pub request: HoldsRequest,
+    partition: PartitionId,
+    after: Option<Epoch>,
+    #[serde(skip)]
+    rows: Rows,
+}
+
+#[derive(Clone)]
+enum Rows {
+    Payers(PayersHolds),
+    Payees(Incoming),
+}
+
+impl fmt::Debug for Rows {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Rows")
     }
+}
+
+impl Partition {
+    /// `after` is only repeated in the result.
+    pub fn plan_holds(&self, request: HoldsRequest, after: Option<Epoch>) -> HoldsScan {
+        let rows = match request.side {
+            HoldSide::Payer => Rows::Payers(self.books.holds_paid_by(request.member)),
+            HoldSide::Payee => Rows::Payees(self.books.holds_paid_to(request.member)),
+        };
+        HoldsScan { request, partition: self.id(), after, rows }
+    }
+}
+
+impl HoldsScan {
+    /// Whether it visits so few rows that execution's own thread may run it.
+    pub fn is_short(&self) -> bool {
+        let len = match &self.rows {
+            Rows::Payers(rows) => rows.len(),
+            Rows::Payees(rows) => rows.len(),
+        };
+        len <= SHORT_ROWS_MAX
+    }
+
+    pub fn run(&self) -> HoldsFound {
+        let page = match &self.rows {
+            Rows::Payers(rows) => page_of(rows.iter(), self.request),
+            Rows::Payees(rows) => page_of(rows.iter(), self.request),
+        };
+        HoldsFound { partition: self.partition, from: self.request.from, after: self.after, page }
+    }
+}
+
+fn page_of(all: impl Iterator<Item = OpenHold>, request: HoldsRequest) -> HoldsPage {
+    let (all, limit) = (all.inspect(|_| work::count(1)), usize::from(request.limit));
+    let mut holds = Vec::from_iter(all.filter(|it| HoldsCursor::of(it) > request.from));
+    let has_more = holds.len() > limit;
+    if has_more {
+        holds.select_nth_unstable_by_key(limit, HoldsCursor::of);
+        holds.truncate(limit);
+        holds.shrink_to_fit();
+    }
+    holds.sort_unstable_by_key(HoldsCursor::of);
+    HoldsPage { next: holds.last().filter(|_| has_more).map(HoldsCursor::of), holds }
 }
 
 #[cfg(test)]
@@ -59,8 +127,8 @@ mod tests {
     use model::{Amount, Balance, Opening, PaymentStep, Timestamp, Transfer};
 
     use super::*;
+    use crate::Placement;
     use crate::books::work::VISITS;
-    use crate::{Partition, PartitionId, Placement};
 
     const ACCOUNTS: u64 = 20_000;
 
@@ -122,7 +190,7 @@ mod tests {
         {
             let (mut request, mut listed) = (request(member, side), Vec::new());
             for replica in replicas.iter().cycle() {
-                let page = replica.holds_of(request);
+                let page = replica.plan_holds(request, None).run().page;
                 assert!(page.holds.len() <= 1_000);
                 listed.extend(page.holds.iter().map(|it| (it.transfer, it.account, it.amount)));
                 let Some(next) = page.next else { break };
@@ -149,8 +217,26 @@ mod tests {
             let request = request(3, side);
             let open = own(request, (0..150_000).filter(|it| it % 3 != 0));
             VISITS.set(0);
-            assert_eq!(partition.holds_of(request).holds.len(), open.len());
+            assert_eq!(partition.plan_holds(request, None).run().page.holds.len(), open.len());
             assert_eq!(VISITS.get(), open.len());
+        }
+    }
+
+    #[test]
+    fn planning_a_large_members_page_visits_no_row_and_later_changes_do_not_reach_it() {
+        for side in [HoldSide::Payer, HoldSide::Payee] {
+            let (mut partition, request) = (holding(0..20_000), request(1, side));
+            let expected = partition.plan_holds(request, None).run().page;
+            VISITS.set(0);
+            let scan = partition.plan_holds(request, None);
+            assert_eq!((VISITS.get(), scan.is_short()), (0, false));
+            for it in (0..20_000).map(transfer) {
+                partition.books.release_hold((Timestamp(9), it.id)).unwrap();
+                partition.books.release_room(it.credit, it.id);
+                let id = TransferId(!it.id.0);
+                partition.books.reserve_room(it.credit, id, it.amount);
+            }
+            assert_eq!(scan.run().page, expected);
         }
     }
 }

@@ -192,6 +192,25 @@ impl Holds {
     }
 }
 
+/// One payer's open holds at one moment.
+#[derive(Clone)]
+pub(super) struct PayersHolds(SharedRows<HoldKey, Hold>);
+
+impl PayersHolds {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Their order differs between replicas.
+    pub fn iter(&self) -> impl Iterator<Item = OpenHold> {
+        self.0.by_place().map(|(.., Hold { payment, .. })| OpenHold {
+            transfer: payment.id,
+            account: payment.debit,
+            amount: payment.legs.total(),
+        })
+    }
+}
+
 /// What is derived from the [`Holds`], and is not stored.
 #[derive(Debug)]
 pub(crate) struct HoldIndex {
@@ -291,14 +310,8 @@ impl Books {
         }
     }
 
-    /// Their order differs between replicas.
-    pub(super) fn holds_paid_by(&self, member: MemberId) -> impl Iterator<Item = OpenHold> {
-        let own = self.hold_index.payers.rows_of(member, &self.state.payments.holds.open);
-        own.map(|(_, Hold { payment, .. })| OpenHold {
-            transfer: payment.id,
-            account: payment.debit,
-            amount: payment.legs.total(),
-        })
+    pub(super) fn holds_paid_by(&self, member: MemberId) -> PayersHolds {
+        PayersHolds(self.hold_index.payers.rows_of(member, &self.state.payments.holds.open))
     }
 
     /// The key must be free.

@@ -26,6 +26,21 @@ impl From<BTreeMap<(AccountId, TransferId), Amount>> for Incoming {
     }
 }
 
+impl Incoming {
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Their order differs between replicas.
+    pub(super) fn iter(&self) -> impl Iterator<Item = OpenHold> {
+        self.0.by_place().map(|(_, (account, transfer), &amount)| OpenHold {
+            transfer,
+            account,
+            amount,
+        })
+    }
+}
+
 /// What is derived from [`Incoming`], and is not stored.
 #[derive(Debug, Default)]
 pub(crate) struct IncomingIndex {
@@ -70,14 +85,10 @@ impl Books {
         self.incoming_index.rows.get(all, (account, hold)).is_some_and(|&reserved| sum <= reserved)
     }
 
-    /// Their order differs between replicas.
-    pub(super) fn holds_paid_to(&self, member: MemberId) -> impl Iterator<Item = OpenHold> {
-        let own = self
-            .state
-            .incoming
-            .iter()
-            .flat_map(move |Incoming(all)| self.incoming_index.payees.rows_of(member, all));
-        own.map(|&((account, transfer), amount)| OpenHold { transfer, account, amount })
+    pub(super) fn holds_paid_to(&self, member: MemberId) -> Incoming {
+        let own =
+            |Incoming(all): &Incoming| Incoming(self.incoming_index.payees.rows_of(member, all));
+        self.state.incoming.as_ref().map(own).unwrap_or_default()
     }
 
     /// A hold's legs to one account share one reservation, so this may be repeated.

@@ -16,7 +16,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::books::cache::prefetch;
 use crate::books::checked_table::CheckedTable;
-use crate::books::work;
 
 const PAGE_ROWS: usize = u32::BITS as usize;
 
@@ -189,24 +188,16 @@ impl RowOwners {
         self.0.as_flattened_mut()[place] = owner;
     }
 
-    /// Visits only the member's own rows.
-    pub fn rows_of<'a, K, V>(
-        &'a self,
-        member: MemberId,
-        rows: &'a SharedRows<K, V>,
-    ) -> impl Iterator<Item = &'a (K, V)> {
-        let pages = self.0.iter().zip(&rows.pages);
-        pages.flat_map(move |(owners, page)| {
+    /// The member's own rows. They share their pages with `rows`, so this visits and copies none of them.
+    pub fn rows_of<K, V>(&self, member: MemberId, rows: &SharedRows<K, V>) -> SharedRows<K, V> {
+        let own_part = |(owners, page): (&[_; PAGE_ROWS], &Page<_>)| {
             let bit = |(row, &owner)| u32::from(owner == Some(member)) << row;
-            let mut own =
-                page.used & owners.iter().enumerate().map(bit).fold(0, |all, it| all | it);
-            std::iter::from_fn(move || {
-                let row = page.rows.0.get(own.trailing_zeros() as usize)?;
-                own &= own - 1;
-                work::count(1);
-                Some(row)
-            })
-        })
+            let used = page.used & owners.iter().enumerate().map(bit).fold(0, |all, it| all | it);
+            (used != 0).then(|| Page { rows: page.rows.clone(), used })
+        };
+        let pages = Vec::from_iter(self.0.iter().zip(&rows.pages).filter_map(own_part));
+        let len = pages.iter().map(|page| page.used.count_ones() as usize).sum();
+        SharedRows { pages, len }
     }
 }
 

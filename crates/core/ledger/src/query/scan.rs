@@ -20,6 +20,8 @@ pub enum Scan {
     Statement(StatementScan),
     Declines(DeclinesScan),
     Audit(Box<AuditScan>),
+    /// It reads no record. It is here because it may be too long for execution's thread.
+    Holds(Box<crate::HoldsScan>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -32,6 +34,7 @@ pub enum ScanResult {
     Declines(DeclinesScanResult),
     Audit(Vec<AuditEntry>),
     Cutoffs(Vec<CutoffReport>),
+    Holds(Box<crate::HoldsFound>),
 }
 
 impl Scan {
@@ -42,6 +45,7 @@ impl Scan {
             Self::Statement(reading) => reading.member,
             Self::Declines(reading) => reading.request.member,
             Self::Audit(reading) => reading.member(),
+            Self::Holds(reading) => reading.request.member,
         }
     }
 
@@ -80,6 +84,7 @@ impl Scan {
             Self::Statement(it) => it.run(record_at, is_late).map(ScanResult::Statement),
             Self::Declines(it) => it.run(record_at, is_late).map(ScanResult::Declines),
             Self::Audit(it) => it.run(record_at, is_late),
+            Self::Holds(it) => Some(ScanResult::Holds(it.run().into())),
         }
     }
 }
