@@ -124,6 +124,20 @@ impl<const N: usize> CsvFile<N> {
         let needed = wanted.iter().filter(|&&(_, holds)| is_needed(holds));
         let names = Vec::from_iter(needed.map(|&(name, _)| name));
         let Header { delimiter, line, cells: header } = Header::likeliest(&start, &names);
+        // With line ends that the reader does not know, the whole file would pass for a header without rows.
+        let ends_a_line = |it: char| {
+            matches!(
+                it,
+                '\u{b}' | '\u{c}' | '\u{1c}'..='\u{1e}' | '\u{85}' | '\u{2028}' | '\u{2029}'
+            )
+        };
+        if let Some(end) = header.iter().flat_map(|cell| cell.chars()).find(|&it| ends_a_line(it)) {
+            let problem = format!(
+                "the lines seem to end with U+{:04X}; save the file with ordinary line ends",
+                u32::from(end)
+            );
+            return Err(BadFile::new(path, Some(line), problem));
+        }
         let mut columns = wanted.map(|(name, holds)| Column { name, holds, at: None });
         for Column { name, holds, at } in &mut columns {
             let places: Vec<_> = (0..header.len()).filter(|&at| is(&header[at], name)).collect();
@@ -212,12 +226,21 @@ impl<const N: usize> CsvFile<N> {
     }
 
     /// An amount such as 2,500 makes two cells, and the second must not hide in an ignored column.
+    /// Nor may it slide into a column that the row has left empty, and push that empty cell off the end.
     /// Without such columns, empty cells at the end of a row are harmless.
     fn check_shape(&self) -> Result<(), BadFile> {
         let Self { records, header, .. } = self;
         let (named, len) = (self.named(), records.len());
         let is_all_wanted = (0..named).all(|at| self.column_at(at).is_some());
-        let fits = if is_all_wanted { len >= named } else { len == header.len() };
+        let is_optional =
+            |it: &Column| matches!(it.holds, Holds::Text | Holds::Time | Holds::Seconds);
+        let fits = if !is_all_wanted {
+            len == header.len()
+        } else if (0..named).filter_map(|at| self.column_at(at)).any(is_optional) {
+            (named..=header.len()).contains(&len)
+        } else {
+            len >= named
+        };
         if !fits || (named..len).filter_map(|at| records.get(at)).any(|it| !it.is_blank()) {
             let problem = format!("the row has {len} cells, but the header names {named} columns");
             return Err(self.bad(problem));

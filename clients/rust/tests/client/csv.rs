@@ -147,9 +147,18 @@ fn seconds_could_be_an_amounts_end_only_in_a_file_that_has_rows_without_them() {
     for (rows, cause) in [
         ("34,2,500\n34,25,\n", "line 2: the row has two readings"),
         ("34,25,\n34,2,500\n", "line 3: the row has two readings"),
+        ("34,2,500,\n", "line 2: the row has 4 cells"),
         ("34,25,36", "may have been cut off"),
         ("34,25,", "may have been cut off"),
     ] {
         assert!(read(rows).is_err_and(|error| error.contains(cause)), "{rows}");
+    }
+}
+
+#[test]
+fn a_file_with_a_mainframes_line_ends_is_not_taken_for_a_header_without_rows() {
+    for end in ['\u{85}', '\u{2028}'] {
+        let read = read_holds(&format!("credit,amount,note{end}2,500,rent{end}"));
+        assert!(read.is_err_and(|error| error.contains("ordinary line ends")), "{end:?}");
     }
 }
