@@ -53,7 +53,7 @@ impl Client {
             let open = (first..answers.len()).filter(|&it| answers[it].is_none());
             let open: Vec<_> = open.take(BATCH_MAX).collect();
             let Some(&next) = open.first() else {
-                return Ok(answers.into_iter().flatten().collect());
+                return Ok(fit_to_resend(answers, batch.ordered));
             };
             first = next;
             let part: Vec<_> = open.iter().map(|&index| batch.transfers[index]).collect();
@@ -99,7 +99,7 @@ impl Client {
             Err(error) => vec![Err(error); open.len()],
         };
         open.into_iter().zip(rest).for_each(|(at, answer)| answers[at] = Some(answer));
-        Ok(answers.into_iter().flatten().collect())
+        Ok(fit_to_resend(answers, batch.ordered))
     }
 
     /// Takes the results of one part of an ordered batch. If the later transfers must not be sent,
@@ -197,6 +197,25 @@ impl Client {
     }
 }
 
+/// Returns a batch's results, such that sending those without an answer again keeps their order.
+///
+/// If an ordered batch has stopped at a refusal, and a later transfer has no answer, that one would be sent
+/// again alone, and overtake the refused one. So the refused and the stopped transfers get no answer either.
+fn fit_to_resend<A: Copy + Into<Reply>>(
+    answers: Vec<Option<Result<A, NoAnswer>>>,
+    is_ordered: bool,
+) -> Vec<Result<A, NoAnswer>> {
+    let mut answers = Vec::from_iter(answers.into_iter().flatten());
+    let stops = |it: &Result<A, _>| {
+        it.as_ref().is_ok_and(|&it| it.into().finality() == Finality::MayChange)
+    };
+    let unknown = answers.iter().skip_while(|it| !stops(it)).find(|it| it.is_err()).cloned();
+    if let Some(unknown) = unknown.filter(|_| is_ordered) {
+        answers.iter_mut().filter(|it| stops(it)).for_each(|it| *it = unknown.clone());
+    }
+    answers
+}
+
 /// Accepts a reply to these transfers, if it has a final answer for at least one of them.
 fn progress<T: Copy, A>(
     reply: Reply,
@@ -206,4 +225,23 @@ fn progress<T: Copy, A>(
     let Reply::Batch(replies) = reply else { return None };
     let is_final = |(&item, reply): (&T, &Reply)| answer_of(item, reply.clone()).is_some();
     (replies.len() == part.len() && part.iter().zip(&replies).any(is_final)).then_some(replies)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_transfer_behind_a_refusal_is_left_to_be_resent_without_it() {
+        let unknown = || Err(NoAnswer::paused(RetryReason::DebitPaused));
+        let are_answered = |answers: Vec<Result<TransferAnswer, NoAnswer>>, is_ordered| {
+            let results = fit_to_resend(answers.into_iter().map(Some).collect(), is_ordered);
+            Vec::from_iter(results.iter().map(Result::is_ok))
+        };
+        let (used, stopped) =
+            (|| Ok(TransferAnswer::Conflict), || Ok(TransferAnswer::BatchStopped));
+        assert_eq!(are_answered(vec![stopped(), used(), stopped()], true), [true; 3]);
+        assert_eq!(are_answered(vec![stopped(), used(), unknown()], true), [false, true, false]);
+        assert_eq!(are_answered(vec![stopped(), used(), unknown()], false), [true, true, false]);
+    }
 }

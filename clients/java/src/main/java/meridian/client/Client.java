@@ -253,7 +253,17 @@ public final class Client implements AutoCloseable {
       var unknown = new Outcome.Unknown(error.getMessage());
       Arrays.setAll(outcomes, at -> Objects.requireNonNullElse(outcomes[at], unknown));
     }
-    return List.of(outcomes);
+    return ordered ? fitToResend(List.of(outcomes)) : List.of(outcomes);
+  }
+
+  /**
+   * An unknown payment behind a refusal would be sent again alone, and overtake the refused one. So
+   * the refused and the stopped payments of an ordered batch then count as unknown too.
+   */
+  private static List<PaymentOutcome> fitToResend(List<PaymentOutcome> outcomes) {
+    var behind = outcomes.stream().dropWhile(it -> !Finality.mayChange(it));
+    var unknown = behind.filter(it -> it instanceof Outcome.Unknown).findFirst();
+    return outcomes.stream().map(it -> Finality.mayChange(it) ? unknown.orElse(it) : it).toList();
   }
 
   /**

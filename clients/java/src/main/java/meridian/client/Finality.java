@@ -61,6 +61,11 @@ enum Finality {
         || reason == Wire.Retry.Reason.REASON_CREDIT_PAUSED;
   }
 
+  /** Whether this is a refusal whose cause can pass, at which an ordered batch stops. */
+  static boolean mayChange(PaymentOutcome outcome) {
+    return outcome instanceof Outcome.Rejected it && !NEVER_VALID_REASONS.contains(it.reason());
+  }
+
   static boolean mustRetry(Wire.Reply reply) {
     return reply.hasRetry() && !isPaused(reply);
   }

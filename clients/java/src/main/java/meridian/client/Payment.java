@@ -1,5 +1,6 @@
 package meridian.client;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,6 +32,10 @@ public record Payment(
     // A request that exceeded a node's limit on messages would break the stream of every attempt.
     if (reference.length() > 35 || linked.size() > 3) {
       throw new IllegalArgumentException("a payment has up to 35 characters and 3 linked legs");
+    }
+    // Half of a surrogate pair would be sent as a question mark, which the node would accept.
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(reference)) {
+      throw new IllegalArgumentException("a reference has only printable ASCII characters");
     }
     if (hold.filter(it -> it.getNano() != 0 || it.getSeconds() >>> 31 != 0).isPresent()) {
       throw new IllegalArgumentException("a hold lasts 1 to 604,800 whole seconds");

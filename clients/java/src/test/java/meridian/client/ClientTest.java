@@ -306,6 +306,21 @@ class ClientTest {
   }
 
   @Test
+  void noTransferBehindARefusalIsLeftToBeResentWithoutIt() {
+    var limited = reply("retry {reason: REASON_RATE_LIMITED retry_after_ms: 100}");
+    home.script = other.script = call -> call.hasLookup() ? limited : orderedNode(call);
+    var transfers = debitsOf(LongStream.rangeClosed(0, 1000).map(n -> n == 998 ? 99 : 1));
+    var outcomes = client.withTimeout(Duration.ofSeconds(2)).transferBatch(transfers, true);
+    outcomes.subList(999, 1001).forEach(it -> assertInstanceOf(Outcome.Unknown.class, it));
+  }
+
+  @Test
+  void halfOfASurrogatePairIsNoReference() {
+    var payment = Payment.of(new Transfer(UUID.randomUUID(), 1, 2, 1));
+    assertThrows(IllegalArgumentException.class, () -> payment.withReference("rent \uD83D"));
+  }
+
+  @Test
   void aStoppedBatchsLookupIsRepeatedWhileOthersAreAnswered() {
     var transfers = debitsOf(LongStream.rangeClosed(0, 1001).map(n -> n == 999 ? 99 : 1));
     var timeout = Duration.ofSeconds(5);
