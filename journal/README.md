@@ -620,11 +620,11 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-950](bugs/clients-950-step-3-spared-a-transfer-that-was-given-up.md) | Across two changes of ledger, step 3 spared a transfer that had been given up | Fixed |
 | [clients-951](bugs/clients-951-step-4-paid-anew-too-little-and-too-much.md) | Step 4 did not pay an expired hold anew, and let a returned payment be paid twice | Fixed |
 | [clients-1652](bugs/clients-1652-the-rust-client-cannot-read-a-new-reason.md) | The Rust client cannot read a reason for a decline that is newer than itself | Fixed |
-| [clients-2210](bugs/clients-2210-the-end-of-a-stopped-batch-overtakes-its-start.md) | The end of a stopped ordered batch can overtake its start | Open |
-| [clients-2211](bugs/clients-2211-a-split-amount-becomes-a-small-hold.md) | `batch` reads the amount 2,500 as a hold of 2 for 500 seconds | Open |
-| [clients-2212](bugs/clients-2212-a-mainframe-file-pays-nothing.md) | `batch` pays nothing of a file with a mainframe's line ends, and exits with 0 | Open |
+| [clients-2210](bugs/clients-2210-the-end-of-a-stopped-batch-overtakes-its-start.md) | The end of a stopped ordered batch can overtake its start | Fixed |
+| [clients-2211](bugs/clients-2211-a-split-amount-becomes-a-small-hold.md) | `batch` reads the amount 2,500 as a hold of 2 for 500 seconds | Fixed |
+| [clients-2212](bugs/clients-2212-a-mainframe-file-pays-nothing.md) | `batch` pays nothing of a file with a mainframe's line ends, and exits with 0 | Fixed |
 | [clients-2214](bugs/clients-2214-the-412-of-a-new-ledger-has-no-checksum.md) | The answer that announces a new ledger has no checksum | Open |
-| [clients-2215](bugs/clients-2215-java-alters-a-reference.md) | The Java client pays with another reference than it was given | Open |
+| [clients-2215](bugs/clients-2215-java-alters-a-reference.md) | The Java client pays with another reference than it was given | Fixed |
 | [clients-2216](bugs/clients-2216-a-dry-run-names-no-rows.md) | `batch --dry-run` does not say which rows are paid | Open |
 | [clients-2217](bugs/clients-2217-a-python-client-dies-with-its-tasks.md) | A Python client is dead once its tasks are cancelled | Open |
 | [clients-2218](bugs/clients-2218-a-broken-live-feed-skips-a-page.md) | A common library skips a page when a live feed breaks | Open |
@@ -930,8 +930,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-1910](bugs/operations-1910-a-recovery-compares-only-the-standbys-epoch.md) | A recovery compares only the standby's epoch with the survivors' | Fixed |
 | [operations-2225](bugs/operations-2225-a-bookings-id-can-be-used-up.md) | A net can never be booked once its booking's ID is used for something else | Open |
 | [operations-2226](bugs/operations-2226-one-huge-net-stops-every-settlement.md) | One huge net stops every member's settlement | Open |
-| [operations-2227](bugs/operations-2227-the-recipe-for-a-default-credits-twice.md) | The manual's recipe for a default credits the bank twice | Open |
-| [operations-2228](bugs/operations-2228-the-central-banks-file-alters-an-agent.md) | The file for the central bank has an altered agent | Open |
+| [operations-2227](bugs/operations-2227-the-recipe-for-a-default-credits-twice.md) | The manual's recipe for a default credits the bank twice | Fixed |
+| [operations-2228](bugs/operations-2228-the-central-banks-file-alters-an-agent.md) | The file for the central bank has an altered agent | Fixed |
 | [operations-2231](bugs/operations-2231-two-runs-of-seal-make-replace-a-seal.md) | Two runs of `seal make` at once replace a seal | Open |
 | [operations-2233](bugs/operations-2233-one-slow-clock-hides-the-standbys-lag.md) | One slow clock hides the standby's lag | Open |
 | [operations-2241](bugs/operations-2241-a-new-root-shuts-out-release-8-commands.md) | A new root shuts out members that use the command of release 8 | Open |

@@ -1,6 +1,6 @@
 # clients-2210: The end of a stopped ordered batch can overtake its start
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -9,6 +9,6 @@ The program sent the unknown rows again, as the clients advise, and those took t
 
 **Cause.** The clients report the refusal as final even when they do not know what became of the rows behind it (`_stopped` in `_client.py`, `Client.java`, and `batch.rs`).
 
-**The fix to try.** If any row behind the refusal is unknown, report the refused row and every stopped row as unknown too. The node already does so in `batch/stopped.rs`.
+**Fix.** Each client now does as the node does. If any row behind the refusal is unknown, the refused row and every stopped row are unknown too.
 
-**Test.** [`the_end_of_a_stopped_batch_overtakes_its_start.py`](../../testing/known_issues/the_end_of_a_stopped_batch_overtakes_its_start.py) is expected to fail.
+**Test.** `no_transfer_behind_a_refusal_is_left_to_be_resent_without_it`, in each of the three clients.

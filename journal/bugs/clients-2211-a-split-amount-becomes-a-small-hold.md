@@ -1,6 +1,6 @@
 # clients-2211: `batch` reads the amount 2,500 as a hold of 2 for 500 seconds
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -9,6 +9,6 @@ A comma in an account's number makes a hold for another account. The payer canno
 
 **Cause.** `csv_file/mod.rs` drops empty cells beyond the header's when every column is wanted, so the surplus cell goes unnoticed.
 
-**The fix to try.** When a wanted column is optional, refuse a row that has more cells than the header.
+**Fix.** If the file has a column that may be left empty, a row may have no more cells than the header line. A file that has such a column, and stray commas at the ends of its rows, is now refused too.
 
-**Test.** [`a_split_amount_becomes_a_small_hold.py`](../../testing/known_issues/a_split_amount_becomes_a_small_hold.py) is expected to fail.
+**Test.** `seconds_could_be_an_amounts_end_only_in_a_file_that_has_rows_without_them`.

@@ -1,6 +1,6 @@
 # clients-2212: `batch` pays nothing of a file with a mainframe's line ends, and exits with 0
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `open` in `csv_file/mod.rs` accepts any header.
 
-**The fix to try.** Refuse a header that contains a control character or has no line end.
+**Fix.** A header that contains another kind of line end is refused, and the message names it.
 
-**Test.** [`a_mainframe_file_pays_nothing_and_exits_with_0.py`](../../testing/known_issues/a_mainframe_file_pays_nothing_and_exits_with_0.py) is expected to fail.
+**Test.** `a_file_with_a_mainframes_line_ends_is_not_taken_for_a_header_without_rows`.

@@ -1,6 +1,6 @@
 # clients-2215: The Java client pays with another reference than it was given
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Payment.java` checks only the length, and protobuf writes half of a surrogate pair as `?`.
 
-**The fix to try.** Check there that the reference is printable ASCII.
+**Fix.** `Payment` refuses a reference that cannot be encoded. The node refuses any other that is not printable ASCII, as before.
 
-**Test.** [`java_pays_with_another_reference_than_it_was_given.py`](../../testing/known_issues/java_pays_with_another_reference_than_it_was_given.py) is expected to fail.
+**Test.** `halfOfASurrogatePairIsNoReference`.

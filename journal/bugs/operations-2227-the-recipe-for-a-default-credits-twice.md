@@ -1,6 +1,6 @@
 # operations-2227: The manual's recipe for a default credits the bank twice
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that followed the manual of release 9 as an operator would.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The report knows only the fundings that `book` made. The manual warns of that only for a member whose booking was refused.
 
-**The fix to try.** Let the recipe book a late net with `settlement book --only`, and keep `accounts fund` for money beyond the net.
+**Fix.** The recipe books a late net with `settlement book --only`, and keeps `accounts fund` for money beyond the net.
 
-**Test.** [`the_recipe_for_a_default_credits_a_bank_twice.py`](../../testing/known_issues/the_recipe_for_a_default_credits_a_bank_twice.py) is expected to fail.
+**Test.** `the_recipe_for_a_default_books_a_net_where_the_settlement_report_sees_it`.

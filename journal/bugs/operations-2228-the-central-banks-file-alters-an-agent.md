@@ -1,6 +1,6 @@
 # operations-2228: The file for the central bank has an altered agent
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `iso20022/src/directory.rs` makes a key for lookups, in upper case and padded like a BIC, and `settling_agents` returns that key.
 
-**The fix to try.** Keep the agent as it was written, beside its key.
+**Fix.** The directory keeps each agent as it was written.
 
-**Test.** [`the_central_banks_file_has_an_altered_agent.py`](../../testing/known_issues/the_central_banks_file_has_an_altered_agent.py) is expected to fail.
+**Test.** A test of `settling_agents` in `directory.rs`.

@@ -85,6 +85,15 @@ fn commands(text: &str) -> Vec<String> {
     code.into_iter().filter_map(command).collect()
 }
 
+/// A net that is booked in any other way still counts as unpaid, and would be credited twice.
+#[test]
+fn the_recipe_for_a_default_books_a_net_where_the_settlement_report_sees_it() {
+    let page = document("risk");
+    let section = page.split("## When a bank defaults").nth(1).unwrap();
+    let recipe = section.split("```").nth(1).unwrap();
+    assert!(recipe.contains("settlement book") && !recipe.contains("accounts fund"), "{recipe}");
+}
+
 #[test]
 fn every_command_and_option_in_the_guides_exists() {
     let program = program();
