@@ -1,6 +1,6 @@
 # liveness-1362: An ISO 20022 inbox can fall behind under repeated faults
 
-**Status:** Narrowed. Two causes are removed. An inbox still reads one page at a time, so it needs spare CPU to catch up after its gateways were down. The run that found the bug was repeated only at half its rate.
+**Status:** Narrowed. An inbox now waits for no missing message, and reads a page ahead, so it catches up about six times as fast as 2,000 payments a second fill it ([decision 2090](../decisions/2090-a-fetch-has-three-outcomes.md)). It still falls behind without CPU. The second test below went with the code that it tested.
 
 **Found by:** The gateway's own fault run, at 2,000 payments a second on an overloaded machine.
 

@@ -1,6 +1,6 @@
 # 1340. ISO 20022 runs beside the ledger, with its messages at relays
 
-**Status:** accepted.
+**Status:** accepted. Decisions [2090](2090-a-fetch-has-three-outcomes.md) and [2091](2091-the-relays-are-a-replicated-store.md) have since changed how messages are fetched and stored.
 
 A payee got 35 ASCII characters, with no name or IBAN, so a bank's hub needed a second network. Now each bank runs stateless gateways on the public client, and the house a relay in each site.
 The hold's reference has the message's digest. No node has changed. [The manual](../../docs/iso20022.md) says how to use it.

@@ -4,8 +4,10 @@ import contextlib
 import functools
 import http.client
 import json
+import os
 import sqlite3
 import ssl
+import subprocess
 import time
 import uuid
 from typing import Any
@@ -84,6 +86,8 @@ def test_a_message_is_in_both_sites_or_on_two_disks_and_outlives_any_one(house: 
     path = f"/v1/messages/7/{digest(first.message('pacs.008'), 27)}"
 
     # Both sites serve, so the relays of one are not enough. With one of the other site's, they are.
+    for relay in ("a", "a2"):
+        await_copies(house, relay)
     lab.run("kill", "relays-b")
     assert refusal(payer, "POST", "/iso/messages", first.message("pacs.008")) == (503, "no_relay")
     lab.run("start", "relay-b2")
@@ -94,8 +98,11 @@ def test_a_message_is_in_both_sites_or_on_two_disks_and_outlives_any_one(house: 
     assert house.relay("a", 7, "PUT", path.replace("/7/", "/") + "?to=8", b"other")[0] == 409
     assert [status_of(house, "a", it)["used_bytes"].keys() for it in (7, 8)] == [{"7"}, set()]
 
-    # Site a goes on alone, and a return without a message does not hold up the inbox. One disk is too few.
+    # Site a goes on alone. A return without a message does not hold up the inbox, even after both of its
+    # relays have restarted. One disk is too few.
     lab.run("kill", "b")
+    lab.run("kill", "relays-a")
+    lab.run("start", "relays-a")
     assert [payer.send(second.message(it)) for it in ("pacs.008", "camt.056")] == ["PDNG", "202"]
     lab.operate("return", first.id, "--member", 8, "--amount", 30, "--return-id", uuid.uuid4())
     assert payer.receive("pacs.004", first)["stand_in"]
@@ -112,11 +119,14 @@ def test_a_message_is_in_both_sites_or_on_two_disks_and_outlives_any_one(house: 
     for relay in RELAYS:
         await_copies(house, relay)
     lab.run("wipe", "relay-a2")
+    for gateway in (Bank([address]) for address in payee.addresses):
+        assert gateway.call("GET", "/readyz")[0] == 200
     for family in ("pacs.008", "camt.056"):
         assert payee.receive(family, second)["xml"].encode() == second.message(family)
 
     lab.operate("certs", "revoke", "--member", 8)
     assert {house.relay(it, 8, "GET", path)[0] for it in ("a", "b", "b2")} <= {401, 503}
+    until(lambda: house.relay("a", 8, "GET", path)[0] == 401)
 
 
 def test_damage_and_a_second_text_are_mended_and_only_named_operators_read(house: House) -> None:
@@ -170,3 +180,13 @@ def test_damage_and_a_second_text_are_mended_and_only_named_operators_read(house
     connection = http.client.HTTPSConnection(house.relays["far"], context=tls)
     connection.request("GET", path)
     assert connection.getresponse().status == 403
+
+
+@pytest.mark.skipif("ISO20022_LONG" not in os.environ, reason="it needs a standby; set ISO20022_LONG")
+def test_a_relay_serves_nobody_on_the_word_of_a_ledger_that_has_moved(lab: Any) -> None:
+    lab.run("up", "--standby")
+    house = House(lab)
+    until(lambda: house.relay("a", 7, "GET", "/livez")[0] == 200)
+    promote = ["standby", "promote", "--planned", "--yes", "--cluster", lab.folder / "standby/lab.json"]
+    subprocess.run([lab.program, *promote], check=True)
+    until(lambda: b"out_of_touch" in house.relay("a", 7, "GET", "/livez")[1])

@@ -118,7 +118,10 @@ impl Iso20022 {
         for (name, &address) in RELAYS.into_iter().zip(relays).chain(far) {
             let mut arguments =
                 words(format!("relay --as {VIEWER} --dir {FOLDER}/{name} --reader operator"));
-            arguments.extend((name == FAR_RELAY).then(|| "--backup".into()));
+            arguments.push(match name {
+                FAR_RELAY => "--backup".into(),
+                _ => format!("--site={}", name.trim_start_matches("relay-").trim_end_matches('2')),
+            });
             let peers = relays.iter().filter(|&&peer| peer != address);
             arguments.extend(peers.map(|peer| format!("--peer={peer}")));
             services.push(Service { name: name.into(), address, arguments });

@@ -25,6 +25,8 @@ const INTERVAL: Duration = Duration::from_millis(250);
 /// The least time between two walks, unless there is a loss.
 const WALK_INTERVAL: Duration = Duration::from_secs(60);
 const COPIES_AT_ONCE: usize = 128;
+/// A position is stored under this name once the disk has had all that every peer had. A loss deletes it.
+const ALL_PEERS: &str = "*";
 
 pub struct Copier {
     store: Arc<Store>,
@@ -34,6 +36,8 @@ pub struct Copier {
     pub peers: Vec<Peer>,
     /// The peers list the same messages, so only one at a time is asked for them.
     fetching: tokio::sync::Mutex<()>,
+    /// The store's count of losses at which it was found to have [`ALL_PEERS`].
+    complete_at: Mutex<Option<u64>>,
 }
 
 pub struct Peer {
@@ -71,6 +75,7 @@ impl Copier {
             takes_corrections,
             peers,
             fetching: Default::default(),
+            complete_at: Mutex::default(),
         });
         for place in 0..copier.peers.len() {
             let (follower, walker) = (copier.clone(), copier.clone());
@@ -88,18 +93,37 @@ impl Copier {
     }
 
     pub fn is_level(&self) -> bool {
-        self.of_enough_peers(|peer| self.behind(peer).is_some())
+        self.peers.iter().all(|peer| self.behind(peer).is_some())
     }
 
-    /// Whether this relay may say that a message does not exist. Before that, its disk may be empty or old.
+    /// Whether this relay may say that a message does not exist. A new disk must first have copied from every
+    /// peer. One that has done so before need not wait for dead peers, or a restart during a site's outage would
+    /// hold up inboxes until its end. But it may have been set back, so it must hear those that run.
     pub fn has_caught_up(&self) -> bool {
-        !self.store.is_damaged() && self.of_enough_peers(|peer| self.followed_until(peer).is_some())
+        let (followed, others): (Vec<_>, Vec<_>) =
+            self.peers.iter().partition(|peer| self.followed_until(peer).is_some());
+        let was_complete = *self.complete_at() == Some(self.store.losses());
+        let are_others_dead = !followed.is_empty() && others.iter().all(|peer| !peer.link.is_up());
+        !self.store.is_damaged() && (others.is_empty() || was_complete && are_others_dead)
     }
 
-    /// One dead peer must not hold a relay back for good. With half of its peers, it has heard a majority.
-    fn of_enough_peers(&self, is_done: impl Fn(&Peer) -> bool) -> bool {
-        self.peers.iter().all(|peer| is_done(peer) || !peer.link.is_up())
-            && 2 * self.peers.iter().filter(|peer| is_done(peer)).count() >= self.peers.len()
+    fn complete_at(&self) -> MutexGuard<'_, Option<u64>> {
+        self.complete_at.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Call this when `peer` has just been copied.
+    async fn note_if_complete(&self, peer: &Peer, losses: u64) -> Result<()> {
+        let is_copied =
+            |other: &Peer| std::ptr::eq(other, peer) || self.followed_until(other).is_some();
+        if *self.complete_at() == Some(losses) {
+            return Ok(());
+        } else if self.peers.iter().all(is_copied) {
+            self.store.set_copied_through(ALL_PEERS.into(), Position(1), losses).await?;
+        }
+        if self.store.copied_through(ALL_PEERS.into()).await? == Position(1) {
+            *self.complete_at() = Some(losses);
+        }
+        Ok(())
     }
 
     fn followed_until(&self, peer: &Peer) -> Option<Instant> {
@@ -112,6 +136,10 @@ impl Copier {
         loop {
             let (losses, was_behind) = (self.store.losses(), self.followed_until(peer).is_none());
             let result = self.catch_up(&peer.link, losses).await;
+            if result.is_ok() {
+                // If this fails, it is tried again after the next page.
+                let _ = self.note_if_complete(peer, losses).await;
+            }
             match &result {
                 Ok(as_of) => {
                     peer.progress().followed = Some((losses, *as_of));
@@ -197,8 +225,16 @@ impl Copier {
         // A peer's clock that was ahead must not keep a message here for longer.
         envelope.stored_at = envelope.stored_at.min(unix_seconds());
         let mut put = self.store.put(envelope.clone(), body.clone(), Source::Copy).await?;
-        if put == Put::Conflict && self.is_correction(peer, &envelope, &body).await? {
-            put = self.store.put(envelope, body, Source::Correction).await?;
+        if put == Put::Conflict {
+            if self.is_correction(&envelope, &body).await? {
+                put = self.store.put(envelope.clone(), body, Source::Correction).await?;
+            }
+            let (Envelope { sender, key, .. }, address) = (envelope, &peer.address);
+            let kept = if put == Put::Stored { "takes that" } else { "keeps its own" };
+            tracing::warn!(
+                event = "texts_differ",
+                "{address} has member {sender}'s {key} in another form; this relay {kept}"
+            );
         }
         ensure!(put != Put::Full, "this relay's disk is full");
         Ok(())
@@ -206,12 +242,7 @@ impl Copier {
 
     /// Whether the peer's text must replace this relay's: because only it has the digest that its key names, or
     /// because a majority has it. Only a majority's text can have been acknowledged while both sites served.
-    async fn is_correction(
-        &self,
-        peer: &Link,
-        envelope: &Envelope,
-        theirs: &Bytes,
-    ) -> Result<bool> {
+    async fn is_correction(&self, envelope: &Envelope, theirs: &Bytes) -> Result<bool> {
         let Envelope { sender, key, .. } = envelope;
         let Lookup::Found(_, own) = self.store.get(*sender, key.clone()).await? else {
             return Ok(false);
@@ -227,15 +258,7 @@ impl Copier {
             .iter()
             .filter(|it| matches!(it, Ok(Answer::Has(text)) if text == theirs))
             .count();
-        let is_replaced =
-            fits_its_key(theirs) || self.takes_corrections && 2 * votes > self.peers.len() + 1;
-        let (address, kept) =
-            (&peer.address, if is_replaced { "takes that" } else { "keeps its own" });
-        tracing::warn!(
-            event = "texts_differ",
-            "{address} has another text of member {sender}'s {key}; this relay {kept}"
-        );
-        Ok(is_replaced)
+        Ok(fits_its_key(theirs) || self.takes_corrections && 2 * votes > self.peers.len() + 1)
     }
 }
 
@@ -257,7 +280,7 @@ mod tests {
         let peer = Router::new().route("/v1/messages", get(list)).fallback(async || "text");
         let directory = tempfile::tempdir().unwrap();
         let (store, links) =
-            (Store::open(directory.path()).unwrap(), vec![Link::to_routes(peer).await]);
+            (Store::open(directory.path()).unwrap(), vec![Link::to_routes(peer, None).await]);
         store.scrub(Position(0)).await.unwrap();
         let copier = Copier::start(store.clone(), links, Retention { days: 1 }, true);
         let has_it = async || store.get(sender, "key".into()).await.unwrap() != Lookup::Missing;

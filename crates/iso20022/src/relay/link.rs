@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use config::Site;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper::{Method, Request, StatusCode};
@@ -63,8 +64,8 @@ pub enum Answer {
 }
 
 type Requests = SendRequest<Full<Bytes>>;
-/// The connection, or else why there is none. It is `None` until the first attempt has ended.
-type State = Option<Result<Requests, String>>;
+/// The connection and the relay's site, or else why there is none. It is `None` until the first attempt has ended.
+type State = Option<Result<(Requests, Option<Site>), String>>;
 
 #[derive(Clone)]
 pub struct Link {
@@ -119,6 +120,11 @@ impl Link {
 
     pub fn is_up(&self) -> bool {
         matches!(*self.state.borrow(), Some(Ok(_)))
+    }
+
+    /// The site in which the relay says that it stands, if it is up and says so.
+    pub fn site(&self) -> Option<Site> {
+        self.state.borrow().as_ref()?.as_ref().ok()?.1
     }
 
     /// Await this beside [`Self::get`]. It returns once the relay has answered no such call for a while.
@@ -196,7 +202,7 @@ impl Link {
 
     fn requests(&self) -> Result<Requests> {
         let state = self.state.borrow().clone();
-        state.context("it has not been reached yet")?.map_err(|why| anyhow!(why))
+        state.context("it has not been reached yet")?.map(|it| it.0).map_err(|why| anyhow!(why))
     }
 }
 
@@ -207,15 +213,13 @@ impl Link {
     }
 
     /// A link to these routes, in memory.
-    pub async fn to_routes(routes: axum::Router) -> Self {
+    pub async fn to_routes(routes: axum::Router, site: Option<Site>) -> Self {
         let (near, far) = tokio::io::duplex(ANSWER_BYTES_MAX);
         tokio::spawn(crate::http::converse(far, None, routes));
         let handshake = http2::handshake(TokioExecutor::new(), TokioIo::new(near));
         let (requests, connection) = handshake.await.unwrap();
         tokio::spawn(connection);
-        Self::new(uuid::Uuid::from_u128(rand::random()).to_string().into(), {
-            watch::channel(Some(Ok(requests))).1
-        })
+        Self::new("up".into(), watch::channel(Some(Ok((requests, site)))).1)
     }
 }
 
@@ -251,8 +255,13 @@ async fn stay_connected(
         .await?;
     let connection = tokio::spawn(connection);
     // With TLS 1.3, only a first request shows whether the relay accepts this certificate.
-    success(exchange(Requests::clone(&requests), read("/livez".into()), CONNECT_TIMEOUT).await?)?;
-    publisher.send_replace(Some(Ok(requests)));
+    let first = exchange(Requests::clone(&requests), read("/v1/site".into()), CONNECT_TIMEOUT);
+    let site = match first.await? {
+        // A relay of release 9 does not say.
+        (StatusCode::NOT_FOUND, _) => None,
+        answer => json_in(&success(answer)?)["site"].as_str().and_then(|it| it.parse().ok()),
+    };
+    publisher.send_replace(Some(Ok((requests, site))));
     tracing::info!(event = "relay_up", "the relay at {address} serves");
     connection.await??;
     bail!("it closed the connection, or answered no ping")

@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use config::{Certificate, Cluster};
+use config::{Certificate, Cluster, Site};
 use model::OperatorName;
 use service::Caller;
 use tokio::time::{Instant, sleep};
@@ -40,6 +40,8 @@ pub struct RelayOptions {
     /// The host for which its server certificate was issued.
     pub host: String,
     pub listen: SocketAddr,
+    /// Without one, gateways do not count it while one site serves alone.
+    pub site: Option<Site>,
     pub directory: PathBuf,
     pub keep_days: u16,
     /// The most bytes that it keeps for one sender.
@@ -72,6 +74,7 @@ fn unix_seconds() -> i64 {
 pub fn run_relay(options: RelayOptions) -> Result<Infallible> {
     let RelayOptions {
         cluster,
+        site,
         host,
         listen,
         directory,
@@ -84,6 +87,12 @@ pub fn run_relay(options: RelayOptions) -> Result<Infallible> {
     let (tls, as_operator) =
         (cluster.relay_server_tls(&host)?, cluster.api_client_tls(Caller::Operator)?);
     let operator = Certificate::load(&cluster.credentials(Caller::Operator)?.cert)?.identity;
+    if site.is_none() && !is_backup {
+        tracing::warn!(
+            event = "no_site",
+            "without --site, payments stop while this relay's site serves alone"
+        );
+    }
     let (store, retention) = (Store::open(&directory)?, Retention { days: keep_days });
     crate::runtime().max_blocking_threads(READING_THREADS_MAX).build()?.block_on(async {
         let links = peers.iter().map(|address| Link::open(address, as_operator.clone()));
@@ -96,7 +105,7 @@ pub fn run_relay(options: RelayOptions) -> Result<Infallible> {
         tracing::info!(event = "listening", "the relay listens at {}", listener.local_addr()?);
         let (readers, quota) = (Readers::new(operator, readers), (!is_backup).then_some(quota));
         let relay = Relay::new(store, copier, revocations, readers, quota);
-        http::serve(listener, Some(tls), routes::routes(relay.into())).await
+        http::serve(listener, Some(tls), routes::routes(relay.into(), site)).await
     })
 }
 

@@ -9,7 +9,7 @@ use axum::response::Response;
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
-use config::{Certificate, Identity};
+use config::{Certificate, Identity, Site};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use service::Caller;
@@ -58,13 +58,15 @@ impl Relay {
     }
 }
 
-pub fn routes(relay: Arc<Relay>) -> Router {
+pub fn routes(relay: Arc<Relay>, site: Option<Site>) -> Router {
+    let site = Json(json!({ "site": site.map(|it| it.to_string()) }));
     Router::new()
         .route("/v1/messages/{key}", put(store))
         .route("/v1/messages/{sender}/{key}", get(fetch))
         .route("/v1/messages", get(list_all))
         .route("/v1/recalls", get(list_recalls))
         .route("/v1/status", get(status))
+        .route("/v1/site", get(async move || site))
         .route("/livez", get(async || "ok\n"))
         .layer(from_fn_with_state(relay.clone(), admit))
         .with_state(relay)
@@ -90,7 +92,7 @@ async fn admit(
             )
         };
         Some(relay.writes.of(&certificate.identity).try_acquire_owned().map_err(busy)?)
-    } else if request.uri().path() != "/livez" {
+    } else if !["/livez", "/v1/site"].contains(&request.uri().path()) {
         relay.reads.of(&certificate.identity).acquire_owned().await.ok()
     } else {
         None

@@ -23,7 +23,7 @@ Example:
     --relay relay-a1 --relay relay-a2 --relay relay-b1 --relay relay-b2 --reject-account 1 \\
     --hub-ca hubs.pem --cert gateway.pem --key gateway.key
   meridian iso20022 relay --cluster cluster.json --as relay --dir /var/lib/meridian-relay \\
-    --listen 0.0.0.0:7501 --host relay-a1 --peer relay-a2 --peer relay-b1 --peer relay-b2
+    --listen 0.0.0.0:7501 --host relay-a1 --site a --peer relay-a2 --peer relay-b1 --peer relay-b2
   meridian lab up --dir lab --sample 1000 --iso20022 && meridian iso20022 bench --dir lab";
 
 /// Run a bank's ISO 20022 gateway, or the house's relay for its messages
@@ -110,6 +110,9 @@ struct Relay {
     /// The HOST for which `meridian certs issue --relay` made its certificate [default: the IP of --listen]
     #[arg(long)]
     host: Option<String>,
+    /// The site in which it stands. While that serves alone, gateways rely on its relays
+    #[arg(long, conflicts_with = "backup", value_parser = PossibleValuesParser::new(["a", "b"]).try_map(|name| name.parse::<Site>()))]
+    site: Option<Site>,
     /// Another relay, from which it copies the messages that it has missed. Name each [default port: 7501]
     #[arg(long = "peer", value_name = "HOST[:PORT]")]
     peers: Vec<String>,
@@ -198,7 +201,7 @@ fn gateway(args: Gateway) -> Result<GatewayOptions> {
 }
 
 fn relay(
-    Relay { cluster, dir, listen, host, peers, backup, readers, keep_days, quota }: Relay,
+    Relay { cluster, dir, listen, host, site, peers, backup, readers, keep_days, quota }: Relay,
 ) -> Result<RelayOptions> {
     let (cluster, host) = (cluster.load()?, host.unwrap_or_else(|| listen.ip().to_string()));
     let cert = cluster.files_of_relay(&host)?.cert;
@@ -209,6 +212,7 @@ fn relay(
     );
     Ok(RelayOptions {
         cluster,
+        site,
         host,
         listen,
         directory: dir,

@@ -1,7 +1,7 @@
 //! Stores a message at a quorum of the relays, and fetches it from whichever has it.
 //!
 //! The house runs as many relays in one site as in the other, so a majority of them spans both sites. While one
-//! site serves alone, half of them are a quorum too, provided that they are at least two.
+//! site serves alone, its own relays are a quorum too, provided that they are at least two.
 //!
 //! Invariant: a message counts as stored only when a quorum has it, and as absent only when a quorum has said
 //! that it lacks it. A relay that is slow or down has said nothing.
@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use client::Client;
+use config::Site;
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
@@ -26,7 +27,7 @@ use wire::Problem;
 use crate::http::retry;
 use crate::relay::{Answer, Lane, Link, STALLED_AFTER, is_digest};
 
-/// How long the ledger's word on whether one site serves alone is used, before it is asked again.
+/// How long the ledger's word on which site serves alone is used, before it is asked again.
 const GRANT_TRUSTED_FOR: Duration = Duration::from_millis(250);
 
 /// The outcome of looking for a message.
@@ -63,9 +64,9 @@ pub struct Relays {
     member: MemberId,
     /// The nearest comes first.
     pub links: Vec<Link>,
-    /// Asks the ledger whether one site serves alone.
-    ask_for_grant: Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>,
-    last_grant: Mutex<Option<(bool, Instant)>>,
+    /// Asks the ledger which site serves alone.
+    ask_for_grant: Box<dyn Fn() -> BoxFuture<'static, Option<Site>> + Send + Sync>,
+    last_grant: Mutex<Option<(Option<Site>, Instant)>>,
 }
 
 impl Relays {
@@ -86,7 +87,7 @@ impl Relays {
         join_all(links.iter().map(Link::first_attempt)).await;
         let ask_for_grant = Box::new(move || {
             let client = client.clone();
-            async move { client.status().await.is_ok_and(|it| it.grant.is_some()) }.boxed()
+            async move { client.status().await.ok()?.grant?.parse().ok() }.boxed()
         });
         Ok(Self { member, links, ask_for_grant, last_grant: Mutex::default() })
     }
@@ -101,19 +102,21 @@ impl Relays {
         {
             return Err(Problem::conflict());
         }
-        let put = async |link: &Link| link.put(key, to, message.clone()).await.map_err(at(link));
+        let put = async |link: &Link| {
+            link.put(key, to, message.clone()).await.map(|it| (it, link.site())).map_err(at(link))
+        };
         let mut puts = FuturesUnordered::from_iter(self.links.iter().map(put));
-        let (mut copies, mut conflicts, mut failures) = (0, 0, Vec::new());
+        let (mut copies, mut conflicts, mut failures) = (Vec::new(), 0, Vec::new());
         while !puts.is_empty() {
             let answer = timeout(STALLED_AFTER, puts.next()).await.ok().flatten();
             let are_others_out = answer.is_none() || puts.is_empty();
             match answer {
-                Some(Ok(true)) => copies += 1,
-                Some(Ok(false)) => conflicts += 1,
+                Some(Ok((true, site))) => copies.push(site),
+                Some(Ok((false, _))) => conflicts += 1,
                 Some(Err(why)) => failures.push(why),
                 None => {}
             }
-            if self.is_majority(copies) || are_others_out && self.is_quorum(copies).await {
+            if self.is_majority(copies.len()) || are_others_out && self.is_quorum(&copies).await {
                 return Ok(());
             }
         }
@@ -133,10 +136,12 @@ impl Relays {
     ) -> Fetched<Bytes> {
         // A minority can have another text of a return, from an attempt that was never acknowledged.
         let enough = if is_digest(key) { 1 } else { self.links.len() / 2 };
-        let get = async |link: &Link| link.get(sender, key, lane).await.map_err(at(link));
+        let get = async |link: &Link| {
+            link.get(sender, key, lane).await.map(|it| (it, link.site())).map_err(at(link))
+        };
         let (mut unasked, mut asked) = (self.links.iter(), FuturesUnordered::new());
         let mut votes = BTreeMap::<Bytes, usize>::new();
-        let (mut answers, mut is_any_sure, mut failures) = (0, false, Vec::new());
+        let (mut sure, mut catching_up, mut failures) = (Vec::new(), Vec::new(), Vec::new());
         loop {
             let link = unasked.next();
             asked.extend(link.map(get));
@@ -146,26 +151,33 @@ impl Relays {
                 () = stall_of(link) => None,
             };
             let are_others_out = unasked.len() == 0 && (answer.is_none() || asked.is_empty());
-            answers += usize::from(matches!(answer, Some(Ok(_))));
             match answer {
-                Some(Ok(Answer::Has(text))) if is_right(&text) => {
+                Some(Ok((Answer::Has(text), site))) if is_right(&text) => {
                     let count = votes.entry(text.clone()).or_default();
                     *count += 1;
                     if *count >= enough {
                         return Fetched::Found(text);
                     }
+                    sure.push(site);
                 }
-                Some(Ok(Answer::Has(_) | Answer::Lacks)) => is_any_sure = true,
-                Some(Ok(Answer::LacksSoFar)) => failures.push("one is catching up".into()),
+                Some(Ok((Answer::Has(_) | Answer::Lacks, site))) => sure.push(site),
+                Some(Ok((Answer::LacksSoFar, site))) => {
+                    catching_up.push(site);
+                    failures.push("one is catching up".into());
+                }
                 Some(Err(why)) => failures.push(why),
                 None => {}
             }
-            if are_others_out && (is_any_sure || !votes.is_empty()) && self.is_quorum(answers).await
-            {
+            if !are_others_out {
+                continue;
+            }
+            // What a relay with a new disk has lost, the other one of its site has. So that one answers for both.
+            let vouched = catching_up.iter().filter(|site| site.is_some() && sure.contains(site));
+            if self.is_quorum(&Vec::from_iter(vouched.chain(&sure).copied())).await {
                 let commonest = votes.into_iter().max_by_key(|(_, count)| *count);
                 return commonest.map_or(Fetched::Absent, |(text, _)| Fetched::Found(text));
             }
-            if are_others_out && asked.is_empty() {
+            if asked.is_empty() {
                 let message = "too few relays say whether they have a message; try again";
                 return Fetched::Unknown(no_relay(message, &failures));
             }
@@ -175,10 +187,12 @@ impl Relays {
     /// Says which relays take messages, unless they are too few for a payment.
     pub async fn readiness(&self) -> Result<BTreeMap<&str, bool>, Problem> {
         let takes = join_all(self.links.iter().map(Link::takes_messages)).await;
+        let sites = self.links.iter().zip(&takes).filter(|it| *it.1).map(|it| it.0.site());
+        let sites = Vec::from_iter(sites);
         let relays = BTreeMap::from_iter(self.links.iter().map(|link| &*link.address).zip(takes));
         let out =
             Vec::from_iter(relays.iter().filter(|it| !it.1).map(|it| format!("not {}", it.0)));
-        if !self.is_quorum(relays.len() - out.len()).await {
+        if !self.is_quorum(&sites).await {
             return Err(no_relay("too few relays take messages", &out));
         }
         Ok(relays)
@@ -188,15 +202,23 @@ impl Relays {
         2 * count > self.links.len()
     }
 
-    async fn is_quorum(&self, count: usize) -> bool {
-        self.is_majority(count)
-            || 2 * count == self.links.len() && count >= 2 && self.serves_one_site_alone().await
+    /// Takes the site of each relay that agrees. The other site's half must not count: it has none of what the lone
+    /// site has taken, and its disks may be about to be lost.
+    async fn is_quorum(&self, sites: &[Option<Site>]) -> bool {
+        let is_half = 2 * sites.len() == self.links.len() && sites.len() >= 2;
+        let of_all = sites
+            .first()
+            .copied()
+            .flatten()
+            .filter(|&it| sites.iter().all(|&other| other == Some(it)));
+        self.is_majority(sites.len())
+            || is_half && of_all.is_some() && of_all == self.lone_site().await
     }
 
-    async fn serves_one_site_alone(&self) -> bool {
+    async fn lone_site(&self) -> Option<Site> {
         let mut last = self.last_grant.lock().await;
         match *last {
-            Some((is_alone, at)) if at.elapsed() < GRANT_TRUSTED_FOR => is_alone,
+            Some((site, at)) if at.elapsed() < GRANT_TRUSTED_FOR => site,
             _ => last.insert(((self.ask_for_grant)().await, Instant::now())).0,
         }
     }

@@ -26,14 +26,15 @@ fn member() -> MemberId {
 }
 
 fn relays_at(links: Vec<Link>, is_alone: bool) -> Relays {
-    let ask_for_grant = Box::new(move || async move { is_alone }.boxed());
+    let ask_for_grant = Box::new(move || async move { is_alone.then_some(Site::A) }.boxed());
     Relays { member: member(), links, ask_for_grant, last_grant: Mutex::default() }
 }
 
-/// A write is always of "text".
+/// The first half are in site a, which is the one that may serve alone. A write is always of "text".
 async fn relays(kinds: &[Is], is_alone: bool) -> Relays {
     let mut links = Vec::new();
-    for &kind in kinds {
+    for (place, &kind) in kinds.iter().enumerate() {
+        let site = Some(if 2 * place < kinds.len() { Site::A } else { Site::B });
         let routes = Router::new().fallback(async move |method: Method| match (kind, method) {
             (Hung | Down, _) => std::future::pending().await,
             (Holding("other"), Method::PUT) => (StatusCode::CONFLICT, ""),
@@ -42,7 +43,11 @@ async fn relays(kinds: &[Is], is_alone: bool) -> Relays {
             (Refilling, _) => (StatusCode::SERVICE_UNAVAILABLE, r#"{"reason":"catching_up"}"#),
             (Holding(text), _) => (StatusCode::OK, text),
         });
-        links.push(if matches!(kind, Down) { Link::down() } else { Link::to_routes(routes).await });
+        links.push(if matches!(kind, Down) {
+            Link::down()
+        } else {
+            Link::to_routes(routes, site).await
+        });
     }
     relays_at(links, is_alone)
 }
@@ -60,6 +65,9 @@ async fn a_message_is_absent_only_on_the_word_of_a_quorum() {
         (&[Refilling, Refilling, Down, Down], true, "key", "unknown"),
         (&[Empty, Down, Down, Down], true, "key", "unknown"),
         (&[Empty, Down], true, "key", "unknown"),
+        (&[Hung, Hung, Empty, Empty], true, "key", "unknown"),
+        (&[Refilling, Hung, Empty, Empty], true, "key", "unknown"),
+        (&[Empty, Down, Empty, Down], true, "key", "unknown"),
         (&[OTHER, Down, TEXT, TEXT], false, "return.key", "text"),
         (&[OTHER, Down, Down, Down], false, "return.key", "unknown"),
         (&[TEXT, Refilling, Down, Down], true, "return.key", "text"),
@@ -84,6 +92,7 @@ async fn a_message_is_stored_only_when_both_sites_or_two_disks_of_a_lone_site_ha
         (&[Empty, Empty, Down, Hung], false, "key", Err("no_relay")),
         (&[Empty, Down, Down, Down], true, "key", Err("no_relay")),
         (&[Empty, Down], true, "key", Err("no_relay")),
+        (&[Down, Down, Empty, Empty], true, "key", Err("no_relay")),
         (&[OTHER, Down, Down, Down], false, "key", Err("no_relay")),
         (&[Empty, OTHER, OTHER, OTHER], false, "key", Err("id_already_used")),
         (&[Empty, Empty, OTHER, OTHER], true, "return.key", Err("id_already_used")),
@@ -107,7 +116,7 @@ async fn a_backlog_on_a_thin_line_is_fetched_once_and_a_payment_passes_it() {
         "text"
     });
     let relays =
-        relays_at(join_all([(); 4].map(|()| Link::to_routes(routes.clone()))).await, false);
+        relays_at(join_all([(); 4].map(|()| Link::to_routes(routes.clone(), None))).await, false);
     let fetch = |lane| relays.fetch((member(), "key"), lane, |_| true);
     let payment = async {
         sleep(Duration::from_secs(1)).await;

@@ -24,7 +24,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 use self::database::{Database, is_damage};
 use self::rows::{Message, With};
 use self::schema::OVERHEAD_BYTES;
-use super::protocol::{Envelope, Listing, Position, RECALL_PREFIX};
+use super::protocol::{Envelope, Listing, Position, RECALL_PREFIX, is_digest};
 
 /// The write-ahead log needs this much, also to erase. A quarter of a smaller disk is kept instead.
 const RESERVE_BYTES: u64 = 256 << 20;
@@ -123,7 +123,11 @@ impl Store {
                         rows::move_to_the_end(database, first.position)?;
                     }
                     return Ok(Put::Repeated);
-                } else if !matches!(source, Source::Correction) {
+                }
+                // Nothing tells which of two old returns is the damaged one, and a majority may only be copies
+                // of the other. So such a text is never given up.
+                let is_replaceable = first.has_stored_digest || is_digest(&envelope.key);
+                if !(matches!(source, Source::Correction) && is_replaceable) {
                     return Ok(Put::Conflict);
                 }
             }

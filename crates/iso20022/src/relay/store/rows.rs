@@ -19,6 +19,8 @@ pub struct Message {
     pub envelope: Envelope,
     /// It is empty if the caller did not ask for it.
     pub body: Bytes,
+    /// Release 9 stored none.
+    pub has_stored_digest: bool,
 }
 
 impl Message {
@@ -31,8 +33,9 @@ impl Message {
             digest: row.get::<_, Option<_>>(5)?.map(Digest),
         };
         let body: Vec<u8> = row.get(6)?;
+        let has_stored_digest = envelope.digest.is_some();
         envelope.digest = envelope.digest.or_else(|| Some(envelope.digest_with(&body)));
-        Ok(Self { position: Position(row.get(0)?), envelope, body: body.into() })
+        Ok(Self { position: Position(row.get(0)?), envelope, body: body.into(), has_stored_digest })
     }
 
     pub fn is_intact(&self) -> bool {

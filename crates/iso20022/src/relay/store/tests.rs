@@ -245,3 +245,25 @@ async fn a_relay_stops_at_its_reserve_and_erased_messages_make_room() {
         (true, Put::Stored)
     );
 }
+
+#[tokio::test]
+async fn a_return_that_has_no_stored_digest_is_never_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path()).unwrap();
+    for key in ["return.old", "return.new"] {
+        put(&store, 7, key, "first", 1).await;
+    }
+    let as_in_release_9 = "UPDATE messages SET digest = NULL WHERE key = 'return.old'";
+    store.write(move |database| database.execute(as_in_release_9, [])).await.unwrap();
+    for (key, expected) in [("return.old", "first"), ("return.new", "second")] {
+        let envelope = Envelope {
+            sender: member(7),
+            key: key.into(),
+            to: member(8),
+            stored_at: 1,
+            digest: None,
+        };
+        store.put(envelope, "second".into(), Source::Correction).await.unwrap();
+        assert_eq!(get(&store, key).await, found(expected));
+    }
+}
