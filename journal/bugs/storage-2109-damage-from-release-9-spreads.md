@@ -10,6 +10,6 @@
 
 **Fix.** A return without a stored digest is never replaced, and the relay logs `texts_differ` at each walk. A full fix would copy such a text only once all old relays agree on it, and give a stand-in otherwise. There was no time for it.
 
-**Tests.** `a_return_that_has_no_stored_digest_is_never_replaced`.
+**Tests.** `a_return_that_has_no_stored_digest_is_never_replaced`. [A script](../../testing/known_issues/a_return_that_release_9_damaged_spreads_to_new_relays.py) shows what is open.
 
 **Cost.** None.
