@@ -72,8 +72,11 @@ impl OldRecords {
         for (partition, site) in status.partitions.iter().flat_map(|it| [(it, "a"), (it, "b")]) {
             let holds = |it: &&NodeStatus| it.site == site && partition.replicas.contains(&it.name);
             let replicas = || status.nodes.iter().filter(holds);
-            // The site's nodes take turns, so that they share the work.
-            let reader = replicas().filter(|it| it.ready).cycle().nth(partition.id.into());
+            // The site's nodes take turns, so that they share the work. One must be chosen even if none is ready
+            // yet, for it may be by the time that it is asked.
+            let any_ready = replicas().any(|it| it.ready);
+            let readers = replicas().filter(|it| it.ready == any_ready);
+            let reader = readers.cycle().nth(partition.id.into());
             let skips = |&node: &&NodeStatus| match self {
                 Self::None => true,
                 Self::EachSite => Some(node) != reader,
@@ -105,12 +108,15 @@ pub fn run(args: Args) -> Result<Report> {
         (Some(dir), cluster) => verify_directory(&dir, cluster)?,
         (None, Some(cluster)) => {
             let cluster = cluster.load_for(service::Role::Cluster)?;
-            let verdict = verify_cluster(&cluster, options)?;
+            let mut verdict = verify_cluster(&cluster, options)?;
+            if !matches!(args.old_records, OldRecords::None) {
+                verdict = verdict.with_old_records_asked_for();
+            }
             if verdict.verdict != Conclusion::Incomplete {
                 let is_sound = verdict.verdict == Conclusion::Sound;
                 // A damaged object leaves the old records unread too, and is no finding of the disks.
-                let is_of_disks = verdict.skipped_old_records
-                    && (is_sound || matches!(args.old_records, OldRecords::None));
+                let is_of_disks =
+                    verdict.skipped_old_records && matches!(args.old_records, OldRecords::None);
                 let subject = if is_of_disks { Subject::Disks } else { Subject::Cluster };
                 report_verdict(&cluster, subject, is_sound)?;
                 shared_ids = fundings::warn_of_shared_ids(&cluster)?;

@@ -123,6 +123,19 @@ impl Verdict {
         verdict.conclude()
     }
 
+    /// Old records that nobody has read are a gap, unless the operator chose to leave them out. Operators give a
+    /// store up on the strength of `sound`.
+    pub fn with_old_records_asked_for(mut self) -> Self {
+        if self.skipped_old_records && self.verdict == Conclusion::Sound {
+            self.gap(
+                None,
+                None,
+                "no replica of some partition has read its records in object storage; try again",
+            );
+        }
+        self.conclude()
+    }
+
     /// Records a gap for each replica that the cluster's status lists and no answer covers. The
     /// operator's cluster file, or a node's own topology, may be out of date.
     fn note_unasked_replicas(&mut self, partitions: &[PartitionStatus], answers: &[Answer]) {

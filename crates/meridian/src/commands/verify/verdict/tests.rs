@@ -147,3 +147,12 @@ fn a_store_that_is_damaged_unreachable_or_unread_is_not_called_sound() {
     let bad = vec![service::BadObject { object, store, fault }];
     assert_eq!(judge(ObjectsCheck { bad, ..read() }), Conclusion::Unsound);
 }
+
+#[test]
+fn old_records_that_were_asked_for_and_that_nobody_has_read_are_a_gap() {
+    let whole = judge(1, vec![replica(0); 2]);
+    assert_eq!(whole.with_old_records_asked_for().verdict, Conclusion::Sound);
+    let partial = judge(1, vec![Evidence { is_partial: true, ..replica(0) }; 2]);
+    assert_eq!(partial.verdict, Conclusion::Sound);
+    assert_eq!(partial.with_old_records_asked_for().verdict, Conclusion::Incomplete);
+}
