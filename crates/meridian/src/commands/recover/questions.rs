@@ -118,7 +118,15 @@ fn final_answers(request: &Intent) -> &'static [(&'static str, Told)] {
         Intent::OwnBlock(_) => return &[("unblocked", Told::Succeeded)],
     };
     match step.action {
-        StepAction::Pay(_) | StepAction::Return { .. } => &[SETTLED, DECLINED, CONFLICT],
+        StepAction::Pay(_) => &[SETTLED, DECLINED, CONFLICT],
+        // The last two are `invalid`, but final: other returns, which may be lost, had left no room for this one.
+        StepAction::Return { .. } => &[
+            SETTLED,
+            DECLINED,
+            CONFLICT,
+            ("exceeds_original", Told::Preempted),
+            ("too_many_returns", Told::Preempted),
+        ],
         StepAction::Hold(..) => &[("held", Told::Succeeded), DECLINED, CONFLICT],
         StepAction::Post => &[SETTLED, DECLINED, EXPIRED, CONFLICT],
         StepAction::Void(_) | StepAction::Expire => {
@@ -130,6 +138,29 @@ fn final_answers(request: &Intent) -> &'static [(&'static str, Told)] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_return_that_was_refused_for_good_is_left_out() {
+        let [debit, credit] = [1, 2].map(|it| it.try_into().unwrap());
+        let paid =
+            ledger::Transfer::new(ledger::TransferId(1), debit, credit, 9.try_into().unwrap());
+        let label = ledger::ReturnLabel {
+            number: 2,
+            return_id: ledger::ReturnId([1; 16]),
+            code: Default::default(),
+        };
+        let action = StepAction::Return {
+            label,
+            left: 9.try_into().unwrap(),
+            previous: ledger::StepDigest(0),
+        };
+        let request = Intent::Payment(ledger::PaymentStep { action, ..paid.unwrap().into() });
+        let key = request.key([1; 16]);
+        for word in ["exceeds_original", "too_many_returns"] {
+            let answers = Answers([(key, (word.into(), String::new()))].into());
+            assert_eq!(answers.said(key, &request), Said::Told(Told::Preempted));
+        }
+    }
 
     #[test]
     fn answers_that_would_keep_the_nodes_from_connecting_are_refused() {
