@@ -138,5 +138,6 @@ pub fn amend(cluster: &Cluster, amendment: &Amendment, done: &str) -> Result<Rep
         || require_status(cluster).is_ok_and(has_most_holders);
     let doubt = (!is_majority).then_some(NO_MAJORITY);
     let (json, text) = answers.describe(amendment, doubt);
-    Ok(Report::new(&json, format!("{done}\n{text}")).answer(doubt.is_none()))
+    let report = Report::new(&json, format!("{done}\n{text}")).answer(doubt.is_none());
+    Ok(report.unless_missed_by_standby(json["saved_at_standby"].as_bool()))
 }

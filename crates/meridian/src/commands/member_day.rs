@@ -80,6 +80,10 @@ fn report(
     ask: impl AsyncFnOnce(Client, MemberId) -> Result<(MemberReply, String), ReadError>,
 ) -> anyhow::Result<Report> {
     Ok(match block_on(ask(client.client()?, member))? {
+        Ok((reply @ MemberReply::Changed { saved_at_standby, .. }, text)) => {
+            Report::new(&api::member_json(member, &reply)?, text)
+                .unless_missed_by_standby(saved_at_standby)
+        }
         Ok((reply, text)) => Report::new(&api::member_json(member, &reply)?, text),
         Err(error) => report_read_error(error),
     })

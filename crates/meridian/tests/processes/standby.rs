@@ -474,6 +474,7 @@ fn a_restriction_acts_at_once_and_is_confirmed_only_when_a_promotion_would_keep_
     let regions = Regions::new();
     let dir = &regions.0;
     let near = |words: &str| dir.succeed(&format!("{words} {NEAR}"));
+    let try_near = |words: &str| dir.spawn(&format!("{words} {NEAR}")).finish();
     assert_eq!(near("accounts set-limit 3 --limit 900")["saved_at_standby"], true);
     assert_eq!(near("accounts unblock 3").get("saved_at_standby"), None);
 
@@ -487,13 +488,15 @@ fn a_restriction_acts_at_once_and_is_confirmed_only_when_a_promotion_would_keep_
         (&json!("done"), &json!(false))
     );
     for words in restrictions().iter().filter(|it| !it.starts_with("approvals")) {
-        assert_eq!(near(words)["saved_at_standby"], false, "{words}");
+        let (status, report) = try_near(words);
+        assert_eq!((status, &report["saved_at_standby"]), (Some(2), &json!(false)), "{words}");
     }
     assert_eq!(near("balance 1")["status"], "blocked");
 
     dir.succeed("lab start standby --dir .");
     for words in restrictions() {
-        until(|| near(&words)["saved_at_standby"] == true);
+        until(|| try_near(&words).1["saved_at_standby"] == true);
+        near(&words);
     }
     dir.succeed("lab wipe all --dir .");
     dir.succeed(PROMOTE);

@@ -152,7 +152,7 @@ fn a_recovery_takes_the_standbys_cut_whichever_step_fails_and_needs_no_standby_t
     all.systemctl("stop", &MACHINES[3..6]);
     let paid = near.pay(5);
     near.succeed("certs issue --member 7");
-    until(|| near.succeed("limits set 7 --reads 50")["saved_at_standby"] == true);
+    until(|| near.run("limits set 7 --reads 50").1["saved_at_standby"] == true);
     near.systemctl("stop");
     let cut_off = |machine: &str| fs::write(all.path(machine, "unreachable"), "").unwrap();
     ["a1", "a2", "a3", "far-a1"].into_iter().for_each(cut_off);

@@ -136,7 +136,8 @@ pub fn revoke(
         std::thread::sleep(iso20022::REVOCATION_LEASE);
     }
     let text = format!("Revoked {}.{notes}\n{}", revoked.join(", "), outcome.text);
-    Ok(Report::new(&outcome.json, text).answer(outcome.has_succeeded))
+    let report = Report::new(&outcome.json, text).answer(outcome.has_succeeded);
+    Ok(report.unless_missed_by_standby(outcome.json["saved_at_standby"].as_bool()))
 }
 
 /// The certificates that this host has issued to a standby's node, other than `kept`. The ledger has a node of the same
