@@ -66,8 +66,9 @@ pub trait Machines {
     fn standby_cut(&mut self, _ledger: Uuid) -> Result<Option<StandbyCut>, Self::Error> {
         Ok(None)
     }
-    /// Has that standby check its books. If they are damaged, [`Self::standby_cut`] may give an earlier cut afterwards.
-    fn check_standby(&mut self) -> Result<(), Self::Error> {
+    /// Has that standby check its books, and the records that this plan takes from it. If they are damaged,
+    /// [`Self::standby_cut`] may give an earlier cut afterwards.
+    fn check_standby(&mut self, _plan: &Plan) -> Result<(), Self::Error> {
         Ok(())
     }
     /// Sends the survivors [`Plan::from_standby`], by [`Step::Deliver`] and [`Step::CheckDelivery`].
@@ -152,7 +153,7 @@ pub fn recover<M: Machines>(
     }
 
     if dry_run.from_standby.is_some() {
-        machines.check_standby().map_err(Stop::Failed)?;
+        machines.check_standby(&dry_run).map_err(Stop::Failed)?;
     }
     let mut folders = seal(machines, &folders, dry_run.old_ledger).map_err(Stop::Failed)?;
     if witness_entries::carry_over(machines, &roster, &folders).map_err(Stop::Failed)? {
@@ -162,7 +163,7 @@ pub fn recover<M: Machines>(
     let mut plan = plan_from(machines, &folders, false)?;
     // The standby may have finished a last round since, or the witness's entries may have been damaged.
     if plan.from_standby.is_some() && dry_run.from_standby.is_none() {
-        machines.check_standby().map_err(Stop::Failed)?;
+        machines.check_standby(&plan).map_err(Stop::Failed)?;
         plan = plan_from(machines, &folders, false)?;
     }
     let shown = BTreeSet::from_iter(dry_run.in_doubt.iter().map(|it| it.0));

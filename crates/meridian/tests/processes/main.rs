@@ -28,6 +28,7 @@ mod hosts;
 mod impostor;
 mod kills;
 mod ledger_change;
+mod lineage;
 mod lone_site;
 mod losses;
 mod machines;

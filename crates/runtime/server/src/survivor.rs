@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use config::{Amendment, Cluster, Loss, Origin, Policy, PolicyFile, Predecessor, Site, Stamp};
+use config::{Amendment, Cluster, Loss, Policy, PolicyFile, Predecessor, Site, Stamp};
 use ledger::PartitionId;
 use recovery::{ArchiveExtent, Delivery, Folder, Plan, Roster, SealedEntries, Step};
 use replication::{Address, Applied, GroupId, Machine, SitesKey};
@@ -42,6 +42,8 @@ impl Survivor<'_> {
         // on a log that the node cannot use, because the checkpoint before it is damaged.
         if let Step::Inspect | Step::Seal { .. } = step {
             store::offline::verify_checkpoints(self.data)?;
+            let certificate = config::Certificate::load(&self.cluster.node(self.name)?.cert);
+            folder.certificate = certificate.into_iter().map(|it| it.serial.to_string()).next();
             folder.add_fallbacks(store::offline::read_fallbacks(self.data)?);
             // A false witness could otherwise hold every recovery up.
             if let Some(ledger) = folder.ledger
@@ -315,11 +317,8 @@ pub fn adopt(cluster: &mut Cluster, plan: &Plan) {
         .risk
         .as_ref()
         .map_or(Loss::Nothing, |risk| risk.since.map_or(Loss::Unknown, Loss::Since));
-    (cluster.lost_ledger, cluster.remembers_losses) = (cluster.lost_ledger(), true);
-    (cluster.id, cluster.predecessor) =
-        (plan.ledger, Some(Predecessor { ledger: plan.old_ledger, loss }));
-    cluster.recoveries.insert(plan.old_ledger, plan.ledger);
-    cluster.origin = cluster.origin.filter(|&origin| origin == Origin::Rehearsal);
+    let of = Predecessor { ledger: plan.old_ledger, loss };
+    cluster.succeed(plan.ledger, config::Takeover::Recovery { of });
 }
 
 pub fn roster(cluster: &Cluster) -> Roster {

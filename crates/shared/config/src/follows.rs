@@ -86,17 +86,6 @@ impl Cluster {
         let ledger = self.follows.as_ref().map_or(self.clone(), |it| self.followed(&it.ledger));
         Self { acting_operator: self.acting_operator.clone(), ..ledger }
     }
-
-    /// Makes a standby's file that of the ledger `id`, and does not save it. It changes no other file.
-    pub fn promote(&mut self, id: Uuid, predecessor: Predecessor, lost_ledger: Option<Uuid>) {
-        if self.follows.take().is_some() {
-            // The nodes' certificates were issued for the standby's ID, which must not pass for abandoned.
-            self.recoveries.insert(self.id, id);
-            (self.promoted_from, self.id) = (Some(self.id), id);
-            (self.predecessor, self.lost_ledger) = (Some(predecessor), lost_ledger);
-            self.remembers_losses = true;
-        }
-    }
 }
 
 #[cfg(feature = "authority")]
@@ -184,6 +173,11 @@ mod creation {
             let follows = Follows { ledger: FollowedLedger::of(self), credentials };
             // The cut has the two-person rule as it is at the promotion, and not as it is now.
             (standby.follows, standby.keeps_two_person) = (Some(follows), false);
+            // It has the ledger's authority, as after a restore. But a rehearsal's standby is only for practice
+            // too, or its backups would pass for those of the real ledger.
+            if self.origin == Some(Origin::Rehearsal) {
+                standby.origin = self.origin;
+            }
             standby.save()?;
             standby.sync()?;
             fs::rename(&draft, directory).of_file("create", directory)?;

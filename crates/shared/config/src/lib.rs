@@ -29,6 +29,7 @@ mod issued;
 #[cfg(feature = "authority")]
 mod issuing;
 mod ledger_id;
+mod lineage;
 mod lone_limits;
 mod machines;
 mod mark;
@@ -74,6 +75,7 @@ pub use issuing::Arrival;
 pub use ledger_id::{
     LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Origin, Predecessor, new_ledger_id,
 };
+pub use lineage::Takeover;
 pub use lone_limits::LONE_LIMITS_MAX;
 pub use node::{Node, NodePlan, Site, check_address, check_name, server_name};
 pub use notary::{Notary, Signed};

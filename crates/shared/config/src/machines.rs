@@ -4,7 +4,7 @@
 use service::{NodeStatus, Status};
 
 use crate::node::check_layout;
-use crate::{Cluster, Error, LedgerChanged, Loss, Node, NodePlan, Predecessor};
+use crate::{Cluster, Error, LedgerChanged, Node, NodePlan, Takeover};
 
 impl Cluster {
     /// Takes the list of machines from `status`, if its topology is newer than this file's. It does
@@ -27,14 +27,9 @@ impl Cluster {
     /// that ledger. The new topology may have a lower version, because a restore starts again at 0.
     /// It does not save the file.
     pub fn adopt(&mut self, change: LedgerChanged, status: &Status) -> Result<(), Error> {
-        let LedgerChanged { old, new, loss } = change;
-        let predecessor = (loss != Loss::Unknown).then_some(Predecessor { ledger: old, loss });
-        let lost = if loss == Loss::Nothing { self.lost_ledger() } else { Some(old) };
-        let lost_ledger = lost.max(status.lost_ledger);
-        *self = Self { id: new, predecessor, lost_ledger, ..self.with_machines_of(status)? };
-        self.remembers_losses = true;
-        // After an unknown loss, there may have been a ledger in between.
-        self.recoveries.extend(predecessor.map(|it| (it.ledger, new)));
+        *self = self.with_machines_of(status)?;
+        let LedgerChanged { new, loss, .. } = change;
+        self.succeed(new, Takeover::Heard { loss, lost_ledger: status.lost_ledger });
         self.recoveries.extend(&status.recoveries);
         Ok(())
     }

@@ -89,6 +89,11 @@ impl Serial {
         self.0 & RANGE != 0
     }
 
+    /// Whether this is the range with which a restore or a promotion shuts out all earlier ledgers' nodes.
+    pub fn is_range_of_every_node(self) -> bool {
+        self.is_range() && self.0 & KIND == EVERY_NODE
+    }
+
     /// Whether this is a range of a member's or an operator's certificates.
     pub fn is_range_of_caller(self) -> bool {
         self.is_range() && matches!(self.0 & KIND, MEMBER | OPERATOR)
@@ -149,7 +154,7 @@ impl Serial {
     }
 
     pub fn is_of_any_node(self) -> bool {
-        self.0 & KIND == NODE || self.is_range() && self.0 & KIND == EVERY_NODE
+        self.0 & KIND == NODE || self.is_range_of_every_node()
     }
 
     /// What nodes tell each other when `operator` is about to revoke this number's holder. It is a range

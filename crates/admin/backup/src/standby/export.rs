@@ -30,9 +30,10 @@ impl Machines<'_> {
         Ok(())
     }
 
-    /// Has the machine with the newest cut check its books, and write its accounts to files. That stops it. If it proves
-    /// damaged, the next is tried.
-    pub fn export(&mut self) -> Result<Candidate> {
+    /// Has the machine with the newest cut check its books, and write its accounts to files. That stops it. It also
+    /// reads each partition's records from its offset in `starts`, which may lie before those that the books need. If it
+    /// proves damaged, the next is tried.
+    pub fn export(&mut self, starts: &[ArchiveOffset]) -> Result<Candidate> {
         loop {
             let machine = self.candidate()?.machine;
             let found = (self.perform)(&machine, &Step::Export);
@@ -42,6 +43,7 @@ impl Machines<'_> {
                 continue;
             }
             self.found.insert(machine.clone(), found);
+            self.check_records(&machine, starts.to_vec())?;
             let candidate = self.candidate()?;
             if candidate.machine == machine {
                 return Ok(candidate);
@@ -53,10 +55,10 @@ impl Machines<'_> {
     pub fn read_export(
         &self,
         machine: &str,
-        starts: impl Iterator<Item = ArchiveOffset>,
+        starts: &[ArchiveOffset],
         mut take: impl FnMut(&[Place], &[Exported]) -> Result<()>,
     ) -> Result<()> {
-        let mut places = Vec::from_iter(starts.map(|records| Place { image: 0, records }));
+        let mut places = Vec::from_iter(starts.iter().map(|&records| Place { image: 0, records }));
         loop {
             let found = (self.perform)(machine, &Step::ReadExport(places.clone()));
             let exported = found.with_context(|| format!("on {machine} of the standby"))?.exported;

@@ -27,6 +27,8 @@ mod fork;
 mod promotion;
 mod reports;
 mod step;
+#[cfg(test)]
+mod tests;
 
 pub use files::{Halt, position_in};
 pub use follow::follow;

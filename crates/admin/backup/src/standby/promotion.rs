@@ -4,8 +4,9 @@
 //! few records that it lacks, and writes a node's checkpoints. Until then nothing is decided, and a repeat
 //! begins afresh. The first *conversion* fixes the plan, and a repeat finishes that one.
 //!
-//! Invariant: a machine is converted only to the plan for which it was last prepared, and only after all have
-//! been prepared for it. So two commands that run at once cannot make two ledgers, unless they leave machines out.
+//! Invariant: a machine is converted only to the plan for which it was last prepared, and the first machine that has
+//! the cut is converted before any other. Of two commands that run at once, only one gets past that machine. So they
+//! cannot make two ledgers, unless they leave machines out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
@@ -13,7 +14,10 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use client::Endpoint;
-use config::{Amendment, Certificate, Cluster, Identity, Loss, Policy, Predecessor, Stamp};
+use config::{
+    Amendment, Certificate, Cluster, FollowedLedger, Identity, Loss, Policy, Predecessor, Stamp,
+    Takeover,
+};
 use ledger::{ArchiveOffset, Epoch, Note};
 use serde::{Deserialize, Serialize};
 use service::{Caller, StandbyPosition, StandbyStop};
@@ -57,7 +61,8 @@ impl Plan {
 
     pub(super) fn applied_to(&self, standby: &Cluster) -> Cluster {
         let mut cluster = standby.clone();
-        cluster.promote(self.ledger, self.predecessor, self.lost_ledger);
+        let (of, lost_ledger) = (self.predecessor, self.lost_ledger);
+        cluster.succeed(self.ledger, Takeover::Promotion { of, lost_ledger });
         cluster
     }
 
@@ -144,11 +149,15 @@ impl<'a> Machines<'a> {
     /// The old ledger, with the latest addresses that any machine knows.
     pub fn ledger(&self) -> Result<Cluster> {
         let listed = &self.follows()?.ledger;
-        let learned = self.found.values().filter_map(|found| found.followed.as_ref());
-        let latest = learned.map(|followed| &followed.ledger).chain([listed]);
-        Ok(self
-            .cluster
-            .followed(latest.max_by_key(|ledger| ledger.topology_version).unwrap_or(listed)))
+        Ok(self.cluster.followed(self.followed().unwrap_or(listed)))
+    }
+
+    /// The machines keep this after their conversion, when the cluster file no longer has it.
+    fn followed(&self) -> Option<&FollowedLedger> {
+        let learned =
+            self.found.values().filter_map(|found| Some(&found.followed.as_ref()?.ledger));
+        let listed = self.cluster.follows.iter().map(|follows| &follows.ledger);
+        learned.chain(listed).max_by_key(|ledger| ledger.topology_version)
     }
 
     /// The machines whose cuts may be promoted. If some have found that the ledger has lost their history, the
@@ -178,10 +187,7 @@ impl<'a> Machines<'a> {
     /// A dead region and one that is cut off look alike, so `stopped` must name each of its data nodes too.
     pub fn ensure_ledger_has_stopped(&mut self, stopped: &[String]) -> Result<()> {
         let ledger = self.ledger()?;
-        let is_data = |address: &Address| ledger.data_nodes().any(|node| node.name == address.name);
-        let addresses = BTreeSet::from_iter(Address::all(&ledger).filter(is_data));
-        let authority = fs_err::read_to_string(&ledger.ca)?;
-        ensure_stopped(&authority, &addresses, stopped, ", or move with --planned")?;
+        ensure_data_nodes_stopped(&ledger, stopped, ", or move with --planned")?;
         let unnamed = ledger.data_nodes().map(|node| &*node.name);
         let unnamed = Vec::from_iter(unnamed.filter(|&name| stopped.iter().all(|it| it != name)));
         ensure!(
@@ -193,6 +199,36 @@ impl<'a> Machines<'a> {
         ensure!(
             !self.still_gets_cuts()?,
             "the old ledger has not stopped, for the standby still gets its cuts; stop it for good, or move with --planned"
+        );
+        Ok(())
+    }
+
+    /// Fails if the old ledger has come back since the plan was made. That was minutes ago for a large ledger, and
+    /// may have been days ago for a repeat. The operator has given their word on the nodes that do not answer.
+    fn ensure_ledger_is_not_back(&mut self) -> Result<()> {
+        let Some(followed) = self.followed() else { return Ok(()) };
+        let mut ledger = self.cluster.followed(followed);
+        ledger.acting_operator.clone_from(&self.cluster.acting_operator);
+        // The new ledger may have been given some of the old machines since.
+        ledger.nodes.retain(|old| self.cluster.nodes.iter().all(|new| new.api != old.api));
+        let names = Vec::from_iter(ledger.nodes.iter().map(|node| node.name.clone()));
+        let advice = ", and run this again";
+        if ensure_data_nodes_stopped(&ledger, &names, advice).is_err() {
+            // The old nodes still run after a planned move, and can then tell that they are closed for good.
+            let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+            let answers = runtime.block_on(client::policies(&ledger, None));
+            for (name, answer) in answers.into_iter().flatten() {
+                if answer.is_ok_and(|answer| answer.policy.closure_of(ledger.id).is_final) {
+                    ledger.nodes.retain(|node| node.name != name);
+                }
+            }
+            return ensure_data_nodes_stopped(&ledger, &names, advice);
+        }
+        let may_follow = self.found.values().any(|found| found.is_running && !found.is_converted);
+        ensure!(
+            !may_follow || !self.still_gets_cuts()?,
+            "the old ledger is back, for the standby gets its cuts, and the same money could be spent in both; stop \
+             it for good{advice}"
         );
         Ok(())
     }
@@ -279,10 +315,36 @@ impl<'a> Machines<'a> {
             self.on(|_| true, step)?;
             if self.found.values().any(is_filled) {
                 self.ensure_one_history(&candidate)?;
-                return Ok(plan);
+                if self.has_sound_history(&candidate, progress)? {
+                    return Ok(plan);
+                }
+                continue;
             }
             self.damaged.entry(candidate.machine).or_insert("its cut has changed".into());
         }
+    }
+
+    /// The check of the books reads only the latest records, and nodes repair older ones from each other. But if one
+    /// machine alone has the cut, the others are about to set aside their copies of those. So it reads them all first.
+    fn has_sound_history(&mut self, candidate: &Candidate, progress: Progress) -> Result<bool> {
+        let [only] = self.filled()[..] else { return Ok(true) };
+        let only = only.to_owned();
+        let has_copy = |(name, found): (&String, &Found)| {
+            *name != only && found.position.is_some() && !self.damaged.contains_key(name)
+        };
+        if !self.eligible().any(has_copy) {
+            return Ok(true);
+        }
+        progress(&format!("reading the whole history on {only}, which alone has the newest cut"));
+        self.check_records(&only, vec![ArchiveOffset(0); candidate.position.partitions.len()])
+    }
+
+    /// Returns whether the machine's records from these offsets on are intact, and otherwise notes it as damaged.
+    pub(super) fn check_records(&mut self, name: &str, from: Vec<ArchiveOffset>) -> Result<bool> {
+        let found = (self.perform)(name, &Step::CheckRecords(from));
+        let damage = found.with_context(|| format!("on {name} of the standby"))?.damage;
+        self.damaged.extend(damage.clone().map(|damage| (name.to_owned(), damage)));
+        Ok(damage.is_none())
     }
 
     /// A machine that was down when the ledger went back has had no chance to notice that, and to stop.
@@ -364,7 +426,22 @@ impl<'a> Machines<'a> {
             |found: &Found| found.prepared.as_ref().is_some_and(|it| it.plan.ledger == plan.ledger);
         let is_stale =
             |found: &Found| found.is_converted && found.prepared.is_some() && !is_prepared(found);
-        let is_superseded = self.cluster.follows.is_none() && self.cluster.id > plan.ledger;
+        let is_promoted = self.cluster.follows.is_none();
+        if is_promoted
+            && self.cluster.id > plan.ledger
+            && self.cluster.promoted_to() == Some(plan.ledger)
+        {
+            let absent =
+                self.found.iter().filter(|(_, found)| !found.is_converted || is_stale(found));
+            let absent = Vec::from_iter(absent.map(|(name, _)| name.as_str()));
+            bail!(
+                "the promotion is over, for its ledger has since been recovered as {}. Machines that are not part of \
+                 that ledger: {}. For those, see \"Bring the lost machines back\" in docs/recovery.md",
+                self.cluster.id,
+                if absent.is_empty() { "none".into() } else { absent.join(", ") }
+            );
+        }
+        let is_superseded = is_promoted && self.cluster.id > plan.ledger;
         if let Some((name, _)) = self
             .found
             .iter()
@@ -375,17 +452,20 @@ impl<'a> Machines<'a> {
                  directory's contents and its /etc/meridian away, install a new bundle, and start it"
             );
         }
+        self.ensure_ledger_is_not_back()?;
         self.on(
             |found| !found.is_converted && !is_prepared(found),
             |_| Step::Prepare(plan.clone().into(), None),
         )?;
-        ensure!(
-            self.found.values().any(is_filled),
-            "no machine has the promotion's cut any more; run this again"
-        );
+        let filled = self.filled();
+        let first = filled
+            .first()
+            .context("no machine has the promotion's cut any more; run this again")?;
         progress("converting the machines");
         // If this is interrupted, the machines that have fixed the plan must be those that have its cut.
         let convert = |_: &Found| Step::Convert(plan.clone().into());
+        (self.perform)(first, &Step::Convert(plan.clone().into()))
+            .with_context(|| format!("on {first}"))?;
         self.on(is_filled, convert)?;
         self.on(|found| !is_filled(found), convert)?;
         let mut cluster = self.cluster.clone();
@@ -405,6 +485,13 @@ impl<'a> Machines<'a> {
             .map(|(name, _)| name.as_str())
             .collect()
     }
+}
+
+/// Fails if one of the ledger's data nodes answers, or may do so and is not named as `stopped`.
+fn ensure_data_nodes_stopped(ledger: &Cluster, stopped: &[String], advice: &str) -> Result<()> {
+    let is_data = |address: &Address| ledger.data_nodes().any(|node| node.name == address.name);
+    let addresses = BTreeSet::from_iter(Address::all(ledger).filter(is_data));
+    ensure_stopped(&fs_err::read_to_string(&ledger.ca)?, &addresses, stopped, advice)
 }
 
 pub(super) fn has_lost_answers(found: &Found) -> bool {

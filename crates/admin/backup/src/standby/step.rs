@@ -17,6 +17,8 @@ use super::files::{Blob, Cut, Followed, Halt, Stored, is_of_a_standby, standby_i
 
 /// How much of an export travels in one step. Each step reads the survivors' logs again, so steps are few.
 const EXPORT_STEP_LEN: usize = 128 << 20;
+const CONVERTED: &str =
+    "another run of this command has converted it; run this again to finish that one";
 
 #[derive(Clone, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -28,6 +30,8 @@ pub enum Step {
     Stop,
     /// Returns the machine's cut, with its records from these offsets on.
     Read(Vec<ArchiveOffset>),
+    /// Reads the same records only to find damage, and returns none.
+    CheckRecords(Vec<ArchiveOffset>),
     /// Writes the node's checkpoints, if the machine has the plan's cut or these records lead to it. A standby
     /// that is started again undoes this.
     Prepare(Box<Plan>, Option<Extension>),
@@ -135,6 +139,8 @@ impl Host<'_> {
             Step::Convert(plan) => {
                 if !found.is_converted {
                     self.as_owner(|| self.convert(plan))?;
+                } else if let Some(prepared) = &found.prepared {
+                    ensure!(prepared.plan.ledger == plan.ledger, "{CONVERTED}");
                 }
                 if self.owns_cluster_file && self.cluster.follows.is_some() {
                     plan.applied_to(self.cluster).save()?;
@@ -142,13 +148,17 @@ impl Host<'_> {
             }
             Step::Stop => {}
             _ if found.is_converted => {
-                anyhow::bail!("another run of this command has converted it")
+                anyhow::bail!(CONVERTED)
             }
             Step::Follow => self.service.start()?,
             Step::Read(from) => match self.as_owner(|| Ok(self.read(&self.claim()?, from)))? {
                 Ok(read) => extension = Some(read),
                 Err(error) => damage = Some(format!("{error:#}")),
             },
+            Step::CheckRecords(from) => {
+                let checked = self.as_owner(|| Ok(self.check_records(&self.claim()?, from)))?;
+                damage = checked.err().map(|error| format!("{error:#}"));
+            }
             Step::Export => {
                 let export = self.as_owner(|| Ok(self.export(self.claim()?)))?;
                 damage = export.err().map(|error| format!("{error:#}"));
@@ -216,6 +226,18 @@ impl Host<'_> {
         let cut = Cut::load(self.data)?.context("it has no cut")?;
         let read = |(part, &from)| read_records(dir, part, from, usize::MAX);
         Ok(Extension { records: side_by_side(cut.0.iter().zip(from), read)?, cut })
+    }
+
+    fn check_records(&self, dir: &StandbyDir, from: &[ArchiveOffset]) -> Result<()> {
+        let Cut(parts) = Cut::load(self.data)?.context("it has no cut")?;
+        let check = |(part, &(mut next)): (&BackupCut, &ArchiveOffset)| {
+            let archive = dir.archive(part.partition(), part.archive_end())?;
+            while next < part.archive_end() {
+                next = read_own(&archive, part, next)?.end();
+            }
+            Ok(())
+        };
+        side_by_side(parts.iter().zip(from), check).map(drop)
     }
 
     fn export(&self, dir: StandbyDir) -> Result<()> {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use backup::standby::{Exported, Found, Machines, Place, Step};
 use config::{Cluster, Loss};
+use ledger::ArchiveOffset;
 use recovery::{CutPart, Piece, Plan, StandbyCut};
 use uuid::Uuid;
 
@@ -40,7 +41,16 @@ impl<'a> Standby<'a> {
         Ok(Self { access, perform, machines: None, exporter: None })
     }
 
-    pub fn cut_of(&mut self, ledger: Uuid) -> Result<Option<StandbyCut>> {
+    /// `latest` is the standby that follows this ledger now, if it has one. An earlier standby's file must not pass
+    /// for the operator's word on that one, which may have transfers that nobody else has.
+    pub fn cut_of(&mut self, ledger: Uuid, latest: Option<Uuid>) -> Result<Option<StandbyCut>> {
+        let given = self.access.cluster.id;
+        if let Some(latest) = latest.filter(|&latest| latest > given) {
+            bail!(
+                "that is the earlier standby {given}, and ledger {ledger} is followed by the standby {latest}. Give \
+                 that one's cluster file, or --without-standby if it is lost"
+            );
+        }
         if self.access.cluster.follows.as_ref().is_some_and(|it| it.ledger.id != ledger) {
             remark(format_args!(
                 "note: the standby has nothing of ledger {ledger}, for it followed the one before"
@@ -82,10 +92,10 @@ impl<'a> Standby<'a> {
         self.machines.as_mut().map_or(Ok(false), Machines::still_gets_cuts)
     }
 
-    pub fn check(&mut self) -> Result<()> {
+    pub fn check(&mut self, plan: &Plan) -> Result<()> {
         let Some(machines) = &mut self.machines else { return Ok(()) };
         remark("checking the standby's books");
-        let exported = machines.export();
+        let exported = machines.export(&starts(plan));
         for (name, damage) in &machines.damaged {
             remark(format_args!("warning: {name} of the standby is damaged: {damage}"));
         }
@@ -118,7 +128,7 @@ impl<'a> Standby<'a> {
                 pieces: pieces.collect(),
             })
         };
-        machines.read_export(exporter, deliveries().map(|it| it.start), take)?;
+        machines.read_export(exporter, &starts(plan), take)?;
         let policy = serde_json::to_string(&machines.policy())?;
         perform(&recovery::Step::CheckDelivery { plan: plan.clone().into(), policy })
             .context(UNUSABLE)
@@ -140,4 +150,9 @@ impl<'a> Standby<'a> {
             "The standby's newest cut, on {machine}, has every answer from before {time}."
         ))
     }
+}
+
+/// For each partition, the offset from which the survivors need the standby's records.
+fn starts(plan: &Plan) -> Vec<ArchiveOffset> {
+    plan.from_standby.iter().flat_map(|it| &it.deliveries).map(|it| it.start).collect()
 }
