@@ -144,6 +144,11 @@ impl BackupDirectory {
         Subdirectory(self.0.join(format!("{number:06}")))
     }
 
+    /// The mark that keeps later backups from building on this one. Whoever forges it only causes a full backup.
+    pub(crate) fn mark_of_damage(&self, number: u32) -> PathBuf {
+        self.subdirectory(number).0.with_extension("unsound")
+    }
+
     /// Locks the directory and starts a backup. Files that an interrupted backup left are kept, so
     /// that it can resume.
     pub(crate) fn begin(&self) -> Result<Partial> {
@@ -175,6 +180,8 @@ impl BackupDirectory {
             write(&partial.subdirectory.snapshot(snapshot.partition()), &snapshot.to_bytes())?;
         }
         discard(&partial.subdirectory.no_base());
+        // A damaged backup that had this number may have been deleted.
+        _ = std::fs::remove_file(self.mark_of_damage(manifest.number));
         write(&partial.subdirectory.0.join(MANIFEST), manifest.encode(signer)?.as_bytes())?;
         fs_err::File::open(&partial.subdirectory.0)?.sync_all()?;
         fs_err::rename(&partial.subdirectory.0, self.subdirectory(manifest.number).0)?;

@@ -39,13 +39,19 @@ pub fn record_backup(cluster: &Cluster, cut: Epoch) -> Result<()> {
 }
 
 /// The latest backup that this host had taken at some moment, of any ledger.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
 pub struct LatestBackup(Uuid, Epoch);
 
 impl LatestBackup {
     pub fn of(cluster: &Cluster) -> Result<Self> {
         let ledger = ledgers(cluster, BACKUP)?.into_iter().max().unwrap_or_default();
         Ok(Self(ledger, last_cut(cluster, ledger)?))
+    }
+
+    /// The later of this and the last backup that the ledger knows of, which any host may have taken.
+    pub fn or_that_of(self, policy: &config::Policy) -> Self {
+        let known = policy.last_backup.map(|mark| Self(mark.ledger, Epoch(mark.epoch)));
+        self.max(known.unwrap_or_default())
     }
 
     pub fn is_later_than(self, backup: &Manifest, cut: Epoch) -> bool {

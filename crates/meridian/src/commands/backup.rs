@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use backup::host_records::LatestBackup;
 use backup::{BackupDirectory, Checked, Contents, Defect, Manifest, Options, Taken, Trust};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use config::{Certificate, Cluster, DocumentVerifier, Site};
+use config::{Certificate, Cluster, DocumentVerifier, Loss, Site};
 use serde_json::{Value, json};
 use service::Caller;
 
@@ -38,7 +38,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Take a backup, copying only what is new since the previous one in the directory. If it is
-    /// interrupted, run it again
+    /// interrupted, run it again. It exits with 1 if the ledger has lost what an earlier backup has
     #[command(after_help = AFTER_HELP)]
     Take(Take),
     /// List the backups in a directory
@@ -274,15 +274,19 @@ fn fill(
 /// The alert is about the newest backup of the running ledger, so no other's verdict may raise or end it.
 fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>) -> Result<Report> {
     let cluster = file.and_then(|it| Cluster::load(it).ok());
+    let cluster = cluster.map(|it| it.acting_as(which.acting_as.unwrap_or_default()));
     // A check can take longer than the time between two backups, so what is newest is settled now.
     let latest = cluster.as_ref().map(LatestBackup::of).transpose()?.unwrap_or_default();
+    // If no node answers, none will hear the verdict either.
+    let policy = cluster.as_ref().map(|it| Answers::gather(it, None)?.merged(it));
+    let latest = latest.or_that_of(&policy.and_then(Result::ok).unwrap_or_default());
     let (newest, mut is_outdated) = (directory.choose(None)?, false);
     let report = which.if_sound(directory, file, |checked, _| {
         let (mut json, mut text) = describe(&checked);
         if cluster.is_some() {
             is_outdated = latest.is_later_than(&checked.manifest, checked.cut());
             json["later_backup_taken"] = is_outdated.into();
-            text.extend(is_outdated.then_some("This host has taken a later backup.\n"));
+            text.extend(is_outdated.then_some("A later backup has been taken.\n"));
         }
         Ok(Report::new(&json, text))
     })?;
@@ -298,7 +302,6 @@ fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>)
         {
             return Ok(report);
         }
-        let cluster = cluster.acting_as(which.acting_as.unwrap_or_default());
         super::verify::report_verdict(&cluster, client::Subject::Backup, report.is_yes())?;
     }
     Ok(report)
@@ -312,7 +315,7 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
         Options { full, bytes_per_second, site, timeout: Duration::from_secs(timeout.into()) };
     let (started, progress) = (Instant::now(), Progress::start());
     let cluster = cluster.load_for(service::Role::Backup)?;
-    let Taken { manifest, cut, why_full, why_unreported, unlisted } =
+    let Taken { manifest, cut, why_full, shows_a_hidden_loss, why_unreported, unlisted } =
         backup::take(&cluster, &BackupDirectory::new(&to), options, SystemTime::now(), &|line| {
             progress.show(line)
         })?;
@@ -321,12 +324,18 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
     }
     let (seconds, mut json) = (started.elapsed().as_millis() as f64 / 1e3, summary(&manifest));
     let mut text = format!(
-        "Took backup {} in {seconds:.1} s: {}.\nIt contains everything that was acknowledged \
-         before {}.\n",
+        "Took backup {} in {seconds:.1} s: {}.\nIt contains {}.\n",
         manifest.number,
         size(&manifest),
-        manifest.begun_at
+        extent(&manifest)
     );
+    if shows_a_hidden_loss {
+        text += "The ledger has LOST transfers that an earlier backup of it has, so its disks have gone back. Keep \
+            the earlier backups, and run `meridian recover --announce-loss`.\n";
+        if let Err(error) = backup::host_records::record_loss(&cluster, cluster.id, Loss::Unknown) {
+            remark(format!("warning: this host has no record of the loss: {error}"));
+        }
+    }
     text.extend(why_full.iter().map(|why| {
         format!("This is a full backup, because the previous one could not be extended: {why}\n")
     }));
@@ -339,7 +348,7 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
     }
     json["unlisted"] = unlisted.into();
     (json["seconds"], json["why_full"]) = (seconds.into(), why_full.into());
-    Ok(Report::new(&json, text))
+    Ok(Report::new(&json, text).answer(!shows_a_hidden_loss))
 }
 
 fn list(directory: &BackupDirectory) -> Result<Report> {
@@ -363,15 +372,23 @@ pub fn describe(Checked { manifest, contents, signer, .. }: &Checked) -> (Value,
     json["signed_by"] = json!(signer);
     let mut text = format!(
         "\
-Backup {} is sound. It contains everything that was acknowledged before {}:
+Backup {} is sound. It contains {}:
   {accounts} accounts, whose balances follow from {postings} postings and add up to zero
   {transfers} decided transfers
   {cutoffs} cut-offs, {audit_entries} audit log entries, {revocations} revoked certificates
 ",
-        manifest.number, manifest.begun_at
+        manifest.number,
+        extent(manifest)
     );
     text.extend(signer.iter().map(|it| format!("Signed by {it}.\n")));
     (json, text)
+}
+
+fn extent(Manifest { begun_at, follows_a_loss, .. }: &Manifest) -> String {
+    match follows_a_loss {
+        false => format!("everything that was acknowledged before {begun_at}"),
+        true => format!("what the ledger had at {begun_at}, which lacks acknowledged transfers"),
+    }
 }
 
 fn summary(manifest: &Manifest) -> Value {
@@ -379,6 +396,7 @@ fn summary(manifest: &Manifest) -> Value {
         "backup": manifest.number,
         "cluster": manifest.cluster,
         "begun_at": manifest.begun_at,
+        "follows_a_loss": manifest.follows_a_loss,
         "signer": manifest.signer,
         "builds_on": manifest.builds_on(),
         "bytes": manifest.bytes(),

@@ -5,6 +5,7 @@
 
 mod admin;
 mod authority;
+mod backup_history;
 mod backups;
 mod berths;
 mod caps;
