@@ -1,13 +1,20 @@
-# security-2236: After a promotion, a second admin host revokes keys in the old ledger
+# security-2236: A refreshed standby's file revoked in the dead ledger
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
-**Found by:** A model that tested release 9 from outside, on real processes.
+**Found by:** A model acting as a tester, on real processes.
 
-**How it shows.** The host ran `machines refresh` on the standby's cluster file, and most commands then worked. But `certs revoke` called the lost region and failed, so the stolen key went on paying. After a planned move it exited with 0 instead.
+## How it showed
+After a promotion, a second admin host ran `machines refresh`. Its `certs revoke` then called the lost region, and the stolen key paid on.
 
-**Cause.** `adopt` in `config/src/machines.rs` takes the new ledger's ID and keeps `follows`, so the file still passes for a standby's.
+## Cause
+The refresh changed the file's ID, and left it a standby's. Three functions each changed a file's ledger, and each knew only some of its fields.
 
-**The fix to try.** Let `adopt` promote a standby's file.
+## Fix
+`Cluster::succeed` does it for all three ([decision 2180](../decisions/2180-one-function-changes-a-files-ledger.md)).
 
-**Test.** [`a_refreshed_file_revokes_in_the_dead_ledger.py`](../../testing/known_issues/a_refreshed_file_revokes_in_the_dead_ledger.py) is expected to fail.
+## Tests
+`a_refreshed_standbys_file_is_that_of_the_promoted_ledger`, on real processes.
+
+## Cost
+None.

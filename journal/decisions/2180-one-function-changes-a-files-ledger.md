@@ -4,7 +4,7 @@
 
 ## The problem
 A cluster file has seven fields about its ledger's history. A promotion, a recovery and `machines refresh` each set some of them, in three crates.
-The refresh did not know that a file could be a standby's ([security-2186](../bugs/security-2186-a-refreshed-standbys-file-revoked-in-the-dead-ledger.md)).
+The refresh did not know that a file could be a standby's ([security-2236](../bugs/security-2236-a-refreshed-file-revokes-in-the-old-ledger.md)).
 
 ## The options
 
