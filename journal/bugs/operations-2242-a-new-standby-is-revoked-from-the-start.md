@@ -1,6 +1,6 @@
 # operations-2242: A new standby's certificate can be revoked from the start
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed, if the host can reach the ledger.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `standby init` chooses the serial number from this host's `issued/` alone, and the revocation was recorded in the old standby's.
 
-**The fix to try.** Ask the nodes for their revocations first, as `certs issue` does.
+**Fix.** `standby init` asks the nodes for their revocations first, as `certs issue` does. That costs one call to each node. An offline host still needs a copy of the old standby's `issued/`.
 
-**Test.** [`a_new_standby_is_revoked_from_the_start.py`](../../testing/known_issues/a_new_standby_is_revoked_from_the_start.py) is expected to fail.
+**Test.** `a_new_standby_comes_after_the_revocations_that_only_the_ledger_knows_of`, on real processes.

@@ -1,6 +1,6 @@
 # security-2239: Whoever promotes the standby cannot revoke a stolen key that day
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed for a promotion.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,7 @@
 
 **Cause.** `standby/promotion.rs` revokes the operator `standby` in the promoter's name, and that counts as the one revocation that an operator may make alone in 24 hours. From the code, the revocations that a restore repeats count too.
 
-**The fix to try.** Record such revocations as confirmed, and carry that set into the new ledger.
+**Fix.** The promotion records its own revocations as confirmed, so they count against nobody. It costs nothing.
+A restore's repeated revocations still count, and so do those of the last day that two operators had confirmed in the old ledger. Neither has been shown on real processes.
 
-**Test.** [`a_promotion_uses_up_its_operators_revocation.py`](../../testing/known_issues/a_promotion_uses_up_its_operators_revocation.py) is expected to fail.
+**Test.** `a_promotion_leaves_its_operator_the_days_revocation`, on real processes.

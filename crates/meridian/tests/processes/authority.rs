@@ -72,6 +72,12 @@ fn the_root_is_replaced_under_load_and_a_backup_from_before_is_still_restored() 
     dir.refuse(&format!("{restore} --new-authority"), "still answers");
     assert_eq!(dir.succeed(TAKE)["backup"], 2);
     lab(&dir, &["kill all"]);
+    crate::lineage::shell(&dir, "cp ca.pem last.pem && cat *.retired.pem >>ca.pem");
+    dir.refuse(
+        &format!("restore --from backups --succeeds lab.json {ELSEWHERE}"),
+        "had been retired",
+    );
+    crate::lineage::shell(&dir, "mv last.pem ca.pem");
     dir.succeed(&format!("{restore} --backup 1 --succeeds lab.json"));
     let restored = Cluster::load(&dir.path().join("new/cluster.json")).unwrap();
     assert_eq!(json!(restored.signing_root().unwrap()), root);

@@ -5,9 +5,10 @@ use std::process::Command;
 
 use backup::standby::{Found, Host, Machines, Step};
 use config::{Certificate, Cluster, Origin};
+use service::Caller;
 
 use crate::backups::{ELSEWHERE, three_banks};
-use crate::harness::{TestDir, until};
+use crate::harness::{TestDir, https_once, until};
 use crate::recovery::{
     SITE_A, ask, await_site_a_serving_alone, contents, lab, start_lab, was_settled,
 };
@@ -83,6 +84,34 @@ fn a_refreshed_standbys_file_is_that_of_the_promoted_ledger() {
     let history = |it: &Cluster| (it.id, it.promoted_from, it.lost_ledger(), it.recoveries.clone());
     assert_eq!(history(&second), history(&far(&dir)));
     dir.succeed("certs revoke --member 7 --cluster standby/second.json");
+}
+
+#[test]
+fn a_promotion_leaves_its_operator_the_days_revocation() {
+    let dir = start_lab(1);
+    dir.succeed("certs issue --operator thief --role cluster --cluster lab.json");
+    lab(&dir, &["up --standby"]);
+    until(|| {
+        ask(&dir, "approvals on --id 00000000-0000-4000-8000-000000000001")["saved_at_standby"]
+            == true
+    });
+    lab(&dir, &["kill all"]);
+    dir.succeed(PROMOTE);
+    until(|| dir.spawn(&format!("status {FAR}")).finish().1["mode"] == "normal");
+    dir.succeed(&format!("certs revoke --operator thief {FAR}"));
+}
+
+#[test]
+fn a_new_standby_comes_after_the_revocations_that_only_the_ledger_knows_of() {
+    let dir = start_lab(1);
+    dir.succeed("certs issue --operator standby --role backup --cluster lab.json");
+    dir.succeed("certs revoke --operator standby --cluster lab.json");
+    shell(&dir, "rm issued/*.revoked");
+    dir.succeed(&format!("standby init --of lab.json {ELSEWHERE}"));
+    let standby = Cluster::load(&dir.path().join("new/cluster.json")).unwrap();
+    let ledger = standby.followed(&standby.follows.as_ref().unwrap().ledger);
+    let (status, answer) = https_once(&ledger, Caller::Operator, "a1", "GET /livez", "").unwrap();
+    assert_eq!(status, 200, "{answer}");
 }
 
 #[test]

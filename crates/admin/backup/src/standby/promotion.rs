@@ -407,6 +407,9 @@ impl<'a> Machines<'a> {
         let revoke =
             range_of_former_nodes(self.cluster)?.into_iter().chain([own, others]).collect();
         policy.amend(Amendment { revoke, ..Amendment::default() }, stamp);
+        // These are the promotion's doing, and must not use up what its operator may revoke alone in a day.
+        let made = policy.revoked.iter().filter(|(_, made)| **made == stamp);
+        policy.confirmed.extend(made.map(|(&serial, _)| serial));
         Ok(Plan {
             standby: self.cluster.id,
             // Clients may know a successor of the old ledger, and take the greatest ID for the true one.

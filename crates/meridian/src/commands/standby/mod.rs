@@ -8,6 +8,7 @@ mod status;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use client::CertificateSurvey;
 use config::{Amendment, Cluster, Stamp, Standby};
 use ledger::OperatorName;
 use serde_json::json;
@@ -20,6 +21,7 @@ use super::recover::StepArgs;
 use crate::arguments::ClusterArgs;
 use crate::policy::{self, Answers};
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const AFTER_HELP: &str = "\
 Example:
@@ -92,6 +94,11 @@ fn now(by: OperatorName) -> Stamp {
 
 fn init(InitArgs { of, dir, machines }: InitArgs) -> Result<Report> {
     let (mut ledger, file) = (Cluster::load(&of)?, dir.join("cluster.json"));
+    // The last standby's certificates may have been revoked from its own admin host, and the new one's must come
+    // after that. The ledger may be out of reach, since this host has the authority's key.
+    if let Ok(survey) = block_on(CertificateSurvey::quick(&ledger))? {
+        ledger.record_ranges(survey.ranges())?;
+    }
     let standby = ledger.create_standby(&file, machines.plans(), now(OperatorName::default()))?;
     let text = format!(
         "Created the standby {} of ledger {}, in {}.\n\n{}\
