@@ -9,6 +9,6 @@ A comma in an account's number makes a hold for another account. The payer canno
 
 **Cause.** `csv_file/mod.rs` drops empty cells beyond the header's when every column is wanted, so the surplus cell goes unnoticed.
 
-**Fix.** If the file has a column that may be left empty, a row may have no more cells than the header line. A file that has such a column, and stray commas at the ends of its rows, is now refused too.
+**Fix.** If the file has the column `hold_seconds`, a row may have no more cells than the header line. A file that has such a column, and stray commas at the ends of its rows, is now refused too.
 
 **Test.** `seconds_could_be_an_amounts_end_only_in_a_file_that_has_rows_without_them`.

@@ -226,17 +226,15 @@ impl<const N: usize> CsvFile<N> {
     }
 
     /// An amount such as 2,500 makes two cells, and the second must not hide in an ignored column.
-    /// Nor may it slide into a column that the row has left empty, and push that empty cell off the end.
+    /// Nor may it slide into seconds that the row has left empty, and push that empty cell off the end.
     /// Without such columns, empty cells at the end of a row are harmless.
     fn check_shape(&self) -> Result<(), BadFile> {
         let Self { records, header, .. } = self;
         let (named, len) = (self.named(), records.len());
         let is_all_wanted = (0..named).all(|at| self.column_at(at).is_some());
-        let is_optional =
-            |it: &Column| matches!(it.holds, Holds::Text | Holds::Time | Holds::Seconds);
         let fits = if !is_all_wanted {
             len == header.len()
-        } else if (0..named).filter_map(|at| self.column_at(at)).any(is_optional) {
+        } else if self.columns.iter().any(|it| it.holds == Holds::Seconds && it.at.is_some()) {
             (named..=header.len()).contains(&len)
         } else {
             len >= named

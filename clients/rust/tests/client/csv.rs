@@ -132,9 +132,11 @@ fn read_holds(rows: &str) -> Result<Vec<(u64, Option<u32>)>, String> {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, rows).unwrap();
     let columns = [("credit", Holds::Number), ("amount", Holds::Money), ("hold", Holds::Seconds)];
-    let rows = CsvFile::open(file.path(), columns).unwrap().rows(|[_, amount, hold]| {
-        Ok((amount.parse(text::amount)?.get(), hold.parse_if_any(text::count)?))
-    });
+    let rows = CsvFile::open(file.path(), columns).map_err(|it| it.to_string())?.rows(
+        |[_, amount, hold]| {
+            Ok((amount.parse(text::amount)?.get(), hold.parse_if_any(text::count)?))
+        },
+    );
     rows.map(|row| row.map(|(_, row)| row).map_err(|error| error.to_string())).collect()
 }
 
