@@ -8,7 +8,7 @@
 
 **Cause.** `OrgnlMsgNmId` was only echoed.
 
-**Fix.** A message that names another kind than a payment gets `wrong_original`. MT103 counts as a payment, and a text such as `NOTPROVIDED` says nothing.
+**Fix.** A message that names another kind than a payment gets `wrong_original`. MT103 counts as a payment, and `NOTPROVIDED` says nothing.
 
 **Test.** `check_loose_labels_beside_a_uetr` in `testing/e2e/test_iso20022_matching.py`, which fails on release 9, and `a_type_is_known_however_a_hub_spells_it`.
 

@@ -37,6 +37,10 @@ With 140 members, on four cores of an overloaded machine, an acceptance took 84 
 The hold's reference still confirms an `EndToEndId`, and the ID a `TxId`, and an answer repeats only those. If the relays do not answer, a message whose `MsgId` would have to be compared gets 503.
 The one exception is a payer's question with the right `EndToEndId`, so that statuses go on while the relays are down.
 
+## What was checked
+`testing/messages/check.py` ran twice on four busy cores, with 904 and 2,071 payments before its restore. It found nothing wrong, and caught all 16 planted errors each time.
+A run before those found that a recall which came as unmatched after the restore was not delivered again when it was repeated. The relays did not yet list a repeat anew.
+
 ## Cost
 An acceptance at the gateway that delivered the payment still takes no read: the gateway remembers the hold beside its labels. A rejection or a question at another gateway now takes a lookup and a fetch.
 The gateway did not get shorter. The comparisons did not exist before, and are longer than the guesses that they replace.

@@ -51,7 +51,7 @@ def check_onward_payments(house: House) -> None:
 def check_loose_labels_beside_a_uetr(house: House) -> None:
     payer, payee, paid, other = house.payer, house.payee, Payment(), Payment(has_uetr=False)
     assert [payer.send(it.message("pacs.008")) for it in (paid, other)] == ["PDNG"] * 2
-    for kind in ("camt.056.001.08", "pacs.009.001.08", RETURN, "MT202"):
+    for kind in ("camt.056.001.08", "pacs.009.001.08", RETURN, "MT202", "FIToFIPmtCxlReq"):
         assert payee.send(paid.message("pacs.002", about("RECALL-1", kind))) == WRONG
     assert payee.send(paid.message("pacs.002", (paid.tx_id, other.tx_id))) == WRONG
     reversed_ends = f"<OrgnlTxRef>{agent('DbtrAgt', 8)}</OrgnlTxRef>"
@@ -138,6 +138,7 @@ def check_terms(house: House) -> None:
         (on(0), "PDNG"),
         (on(3), "400 unsupported_term"),
         (("CLRG", "COVE"), "400 unsupported_term"),
+        (("UTF-8", "US-ASCII"), "400 malformed_xml"),
         (on(-2, "<SttlmTmReq><RjctTm>12:00:00Z</RjctTm></SttlmTmReq>"), "RJCT AB01"),
     ]:
         assert house.payer.send(Payment().message("pacs.008", edit)) == expected
@@ -155,6 +156,16 @@ def check_a_partial_post(house: House) -> None:
     assert find(payer.report, "AddtlInf") == "Only 0.01 of 12.50 has settled"
 
 
+def check_that_silent_relays_refuse_nothing(house: House) -> None:
+    earlier, paid = Payment(has_uetr=False), Payment()
+    paid.tx_id = earlier.tx_id
+    assert [house.payer.send(it.message("pacs.008")) for it in (earlier, paid)] == ["PDNG"] * 2
+    house.lab.run("kill", "relays")
+    assert house.payee.once("POST", "/iso/messages", paid.message("pacs.002"))[0] == 503
+    house.lab.run("start", "relays")
+    assert house.payee.send(paid.message("pacs.002")) == "ACSC"
+
+
 def test_a_message_acts_only_on_its_own_payment_and_on_its_own_terms(lab: Lab) -> None:
     house = House(lab)
     check_onward_payments(house)
@@ -162,6 +173,7 @@ def test_a_message_acts_only_on_its_own_payment_and_on_its_own_terms(lab: Lab) -
     check_a_tx_id_that_is_used_twice(house)
     check_terms(house)
     check_a_partial_post(house)
+    check_that_silent_relays_refuse_nothing(house)
     check_questions_about_returns(house)
 
 

@@ -17,12 +17,10 @@ use super::delivery::{Mismatch, Summary};
 use super::relays::Fetched;
 use crate::http::Failure;
 use crate::ids;
-use crate::read::{Content, Kind, Labels, Message, Name, Original, quote};
+use crate::read::{Content, Kind, Labels, Message, Name, Original, PLACEHOLDERS, quote};
 use crate::relay::Lane;
 
 pub const LOOKUPS_AT_ONCE: usize = 64;
-/// What hubs write into a mandatory field when they do not have its value.
-const PLACEHOLDERS: [&str; 3] = ["NOTPROVIDED", "NONREF", "UNKNOWN"];
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Purpose {
@@ -128,6 +126,15 @@ impl Gateway {
     async fn try_candidate(&self, claim: &Claim<'_>, id: TransferId) -> Result<Matched, Failure> {
         let found = self.candidate(claim, id).await?;
         claim.check_banks(&found)?;
+        // Under a name that the gateway does not know, only the `MsgId` shows that the payment is meant.
+        if claim.original.kinds.iter().any(|(kind, _)| *kind == Kind::Unknown)
+            && claim.purpose != Purpose::RecallAnswer
+            && !claim.has_message_id_of(&found)
+        {
+            let why =
+                "OrgnlMsgNmId is neither pacs.008 nor MT103, and OrgnlMsgId is not the payment's";
+            return Err(found.refusal(wrong_original(why)));
+        }
         let [payer, _] = found.parties;
         if let Name::TxId(_) = claim.original.name {
             self.check_labels(claim, &found)?;
@@ -138,7 +145,9 @@ impl Gateway {
             && ids::payment_id(payer, tx_id) != id
             && self.look_up(ids::payment_id(payer, tx_id)).await?.is_some()
         {
-            return Err(ambiguous("OrgnlUETR names one payment, and OrgnlTxId another").into());
+            return Err(
+                found.refusal(ambiguous("OrgnlUETR names one payment, and OrgnlTxId another"))
+            );
         }
         if (claim.purpose, claim.kind) == (Purpose::Question, Kind::Payment)
             && payer != Some(claim.sender)
@@ -239,6 +248,11 @@ impl Gateway {
 }
 
 impl Matched {
+    /// A refusal that the stored message could lift is not final while that is out of reach.
+    fn refusal(&self, problem: Problem) -> Failure {
+        if let Fetched::Unknown(why) = &self.message { why.clone() } else { problem }.into()
+    }
+
     fn summary(&self) -> Option<&Summary> {
         if let Fetched::Found(Ok(summary)) = &self.message { Some(summary) } else { None }
     }
@@ -247,14 +261,15 @@ impl Matched {
 impl Original {
     /// A question may be about a return, and the answer to a recall may name that recall.
     fn kind(&self, purpose: Purpose) -> Result<Kind, Problem> {
-        let kind = self.kinds.first().map_or(Kind::Payment, |(kind, _)| *kind);
+        let mut known = self.kinds.iter().filter(|(kind, _)| *kind != Kind::Unknown);
+        let kind = known.clone().next().map_or(Kind::Payment, |(kind, _)| *kind);
         let is_allowed = matches!(
             (purpose, kind),
             (_, Kind::Payment)
                 | (Purpose::Question, Kind::Return)
                 | (Purpose::RecallAnswer, Kind::Recall)
         );
-        match self.kinds.iter().find(|(named, _)| !is_allowed || *named != kind) {
+        match known.find(|(named, _)| !is_allowed || *named != kind) {
             Some((_, text)) => Err(wrong_original(format!(
                 "OrgnlMsgNmId is {}, so this message is not about a pacs.008",
                 quote(text)

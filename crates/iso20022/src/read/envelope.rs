@@ -14,8 +14,15 @@ const NAMESPACES: [&str; 2] = ["urn:iso:std:iso:20022:tech:xsd:", "urn:swift:xsd
 /// ISO's own headers and envelopes, which have a type but are no messages.
 const WRAPPERS: [&str; 2] = ["head.", "nvlp."];
 
-/// Returns the message's element, its type and its reader.
-pub fn open<'a>(document: &'a Document<'a>) -> Result<(Element<'a>, &'a str, Reader), Problem> {
+pub struct Opened<'a> {
+    pub element: Element<'a>,
+    pub kind: &'a str,
+    pub reader: Reader,
+    /// Whether the envelope's header agrees with the message.
+    pub header: Result<(), Problem>,
+}
+
+pub fn open<'a>(document: &'a Document<'a>) -> Result<Opened<'a>, Problem> {
     let (mut messages, mut headers, mut kind_seen) = (Vec::new(), Vec::new(), None);
     let mut unopened = vec![document.root_element()];
     while let Some(node) = unopened.pop() {
@@ -37,9 +44,9 @@ pub fn open<'a>(document: &'a Document<'a>) -> Result<(Element<'a>, &'a str, Rea
     }
     match messages[..] {
         [] => Err(unsupported(kind_seen)),
-        [message @ (_, kind, _)] => {
-            headers.into_iter().try_for_each(|header| check_header(header, kind))?;
-            Ok(message)
+        [(element, kind, reader)] => {
+            let header = headers.into_iter().try_for_each(|header| check_header(header, kind));
+            Ok(Opened { element, kind, reader, header })
         }
         _ => Err(one_transaction_only("the envelope has several messages")),
     }

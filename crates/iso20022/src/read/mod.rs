@@ -19,7 +19,7 @@ use model::{ReasonCode, Timestamp, TransferId};
 use wire::Problem;
 
 use self::element::Element;
-pub use self::kind::Kind;
+pub use self::kind::{Kind, PLACEHOLDERS};
 pub use self::terms::{Terms, unsupported_term};
 pub use self::text::decode;
 
@@ -160,8 +160,17 @@ impl Message {
     pub fn read(bytes: &[u8]) -> Result<Self, Problem> {
         let text = text::decode_whole(bytes)?;
         let document = syntax::parse(&text)?;
-        let (element, kind, reader) = envelope::open(&document)?;
-        Ok(Self { kind: kind.to_owned(), content: reader(element, kind)? })
+        let envelope::Opened { element, kind, reader, header } = envelope::open(&document)?;
+        let form = text::check_encoding(bytes).and_then(|()| syntax::check(&text)).and(header);
+        let mut content = reader(element, kind)?;
+        // Release 9 did not make these checks, so such a message may have moved money already.
+        match &mut content {
+            Content::Payment(Payment { terms, .. }) | Content::Return(Return { terms, .. }) => {
+                form.unwrap_or_else(|flaw| *terms = Err(flaw))
+            }
+            _ => form?,
+        }
+        Ok(Self { kind: kind.to_owned(), content })
     }
 }
 

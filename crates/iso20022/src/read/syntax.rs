@@ -22,10 +22,14 @@ pub fn parse(text: &str) -> Result<Document<'_>, Problem> {
         namespaces_limit: NAMESPACES_MAX,
         ..ParsingOptions::default()
     };
-    let document = Document::parse_with_options(text, options).map_err(|error| match error {
+    Document::parse_with_options(text, options).map_err(|error| match error {
         roxmltree::Error::DtdDetected => malformed("a message must not have a DTD"),
         error => not_accepted(error),
-    })?;
+    })
+}
+
+/// The text must have been parsed.
+pub fn check(text: &str) -> Result<(), Problem> {
     let mut reader = Reader::from_str(text);
     loop {
         match reader.read_event().map_err(not_accepted)? {
@@ -44,7 +48,7 @@ pub fn parse(text: &str) -> Result<Document<'_>, Problem> {
             Event::PI(it) if it.target().contains(':') => {
                 return Err(not_accepted("a processing instruction has a colon in its name"));
             }
-            Event::Eof => return Ok(document),
+            Event::Eof => return Ok(()),
             _ => {}
         }
     }

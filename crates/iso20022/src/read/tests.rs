@@ -258,7 +258,10 @@ fn bad_input_gets_its_reason_and_a_short_message() {
         (edit(VERDICT, "<TxInfAndSts>", group_rejects), "unsupported_status", "GrpSts"),
     ];
     for (xml, reason, hint) in cases {
-        let problem = Message::read(xml.as_bytes()).unwrap_err();
+        let problem = match Message::read(xml.as_bytes()).map(|it| it.content) {
+            Ok(Content::Payment(payment)) => payment.terms.unwrap_err(),
+            other => other.unwrap_err(),
+        };
         assert!(
             problem.reason == reason && problem.message.contains(hint),
             "{problem:?} for {xml:.300}"
@@ -270,13 +273,25 @@ fn bad_input_gets_its_reason_and_a_short_message() {
 }
 
 #[test]
+fn a_payment_that_release_9_took_stays_readable_although_a_new_one_is_refused() {
+    let latin = edit(&edit(PAYMENT, "UTF-8", "ISO-8859-1"), "Miete", "€");
+    let bytes = encoding_rs::WINDOWS_1252.encode(&latin).0;
+    let Content::Payment(read) = Message::read(&bytes).unwrap().content else { panic!("{latin}") };
+    assert_eq!(read.labels.end_to_end.unwrap(), "€ <März> & Gas");
+    assert_eq!(read.terms.unwrap_err().reason, "malformed_xml");
+    assert!(decode(&bytes).unwrap().contains('€'));
+    assert_eq!(payment("<RmtInf>", "<RmtInf xmlns:x=''>").labels.transaction.unwrap(), "TX-1");
+}
+
+#[test]
 fn a_type_is_known_however_a_hub_spells_it() {
     for (expected, texts) in [
         (Some(Kind::Payment), "pacs.008.001.08,PACS008,pacs.008,MT103,MT 103 STP,103,fin.103"),
         (Some(Kind::Return), "pacs.004.001.10,MT103 RETN"),
         (Some(Kind::Recall), "camt.056.001.08,MT192"),
         (Some(Kind::Other), "pacs.009.001.08,pacs.002,camt.008,MT202COV,202"),
-        (None, "NOTPROVIDED,CTR,1000,MT"),
+        (Some(Kind::Unknown), "CTR,1000,MT,FIToFIPmtCxlReq,MTn92,camt.56"),
+        (None, "NOTPROVIDED"),
     ] {
         texts.split(',').for_each(|text| assert_eq!(Kind::named(text), expected, "{text}"));
     }

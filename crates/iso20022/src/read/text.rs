@@ -34,24 +34,31 @@ pub(super) fn decode_whole(bytes: &[u8]) -> Result<Cow<'_, str>, Problem> {
 }
 
 fn declared(bytes: &[u8]) -> Result<&'static Encoding, Problem> {
-    let Ok(Event::Decl(declaration)) = Reader::from_reader(bytes).read_event() else {
-        return Ok(UTF_8);
-    };
-    let Some(Ok(label)) = declaration.encoding() else { return Ok(UTF_8) };
-    let unknown = || malformed(format!("the encoding {} is unknown; use UTF-8", quote(&label)));
-    let encoding = Encoding::for_label_no_replacement(label.as_bytes()).ok_or_else(unknown)?;
-    // As browsers do, the library reads ASCII and some ISO encodings as a Windows code page that extends
-    // them. An XML parser does not, so the other bank would read the additional bytes differently.
-    let additional = match encoding.name().strip_prefix("windows-") {
-        _ if ASCII_LABELS.iter().any(|it| it.eq_ignore_ascii_case(&label)) => Some(0x80..=0xff),
-        Some(page) if !label.contains(page) => Some(0x80..=0x9f),
-        _ => None,
-    };
-    if additional.is_some_and(|range| bytes.iter().any(|byte| range.contains(byte))) {
-        return Err(not_in(&quote(&label)));
-    }
+    let Some(label) = label_in(bytes) else { return Ok(UTF_8) };
     // A declaration that could be read as ASCII is not in UTF-16, whatever it says.
-    Ok(encoding.output_encoding())
+    let known = Encoding::for_label_no_replacement(label.as_bytes()).map(Encoding::output_encoding);
+    known.ok_or_else(|| malformed(format!("the encoding {} is unknown; use UTF-8", quote(&label))))
+}
+
+/// As browsers do, the library reads ASCII and some ISO encodings as a Windows code page that extends them.
+/// An XML parser does not, so the other bank would read the additional bytes differently.
+pub(super) fn check_encoding(bytes: &[u8]) -> Result<(), Problem> {
+    let label = label_in(bytes).filter(|_| Encoding::for_bom(bytes).is_none());
+    let Some(label) = label else { return Ok(()) };
+    let additional = match declared(bytes)?.name().strip_prefix("windows-") {
+        _ if ASCII_LABELS.iter().any(|it| it.eq_ignore_ascii_case(&label)) => 0x80..=0xff,
+        Some(page) if !label.contains(page) => 0x80..=0x9f,
+        _ => return Ok(()),
+    };
+    match bytes.iter().any(|byte| additional.contains(byte)) {
+        true => Err(not_in(&quote(&label))),
+        false => Ok(()),
+    }
+}
+
+fn label_in(bytes: &[u8]) -> Option<String> {
+    let Ok(Event::Decl(declaration)) = Reader::from_reader(bytes).read_event() else { return None };
+    Some(declaration.encoding()?.ok()?.into_owned())
 }
 
 fn not_in(encoding: &str) -> Problem {
