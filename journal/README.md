@@ -66,6 +66,8 @@ These ten decisions explain the system, and are best read in this order.
 - [1060 Two operators may vouch for a machine's disk](decisions/1060-operators-vouch-for-the-disks.md)
 - [1062 A freeze is no crash where no revert is possible](decisions/1062-a-freeze-is-no-crash-where-no-revert-is-possible.md)
 - [1063 Wide quorums hold from every start](decisions/1063-wide-quorums-from-every-start.md)
+- [2010 A lone site stops before its witness is full](decisions/2010-a-lone-site-stops-before-its-witness-is-full.md)
+- [2031 A mark outside the disks](decisions/2031-a-mark-outside-the-disks.md)
 
 ### Transfers and reads
 
@@ -160,6 +162,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1570 One machine keeps the link busy while its site catches up](decisions/1570-one-machine-keeps-the-link-busy.md)
 - [1740 Dead files are freed more slowly, and a rejoin's worst second is the disk's](decisions/1740-dead-files-are-freed-more-slowly.md)
 - [1322 Learners write every 20 ms unless a neighbour stalls](decisions/1322-lazier-learners-and-kept-segments.md)
+- [2160 A node knows by itself when it was cut off](decisions/2160-a-node-knows-when-it-was-cut-off.md)
 
 ### Threads and latency
 
@@ -197,6 +200,8 @@ These ten decisions explain the system, and are best read in this order.
 - [54 Share a node by fair queueing, with no default quota](decisions/54-fair-queueing-without-quotas.md)
 - [64 Shed a call that has been queued for 500 ms](decisions/64-shed-calls-queued-for-500-ms.md)
 - [365 Every command of a call passes one gate](decisions/365-every-command-passes-one-gate.md)
+- [2120 A feed catches up many pages at a time](decisions/2120-a-feed-catches-up-many-pages-at-a-time.md)
+- [2121 No hold is granted that its payee would see too late](decisions/2121-no-hold-that-its-payee-would-see-too-late.md)
 
 ### The API, the clients and security
 
@@ -260,6 +265,11 @@ These ten decisions explain the system, and are best read in this order.
 - [1121 A row with two readings is refused](decisions/1121-a-row-with-two-readings-is-refused.md)
 - [1122 Checksums from the client to the parser](decisions/1122-checksums-from-the-client-to-the-parser.md)
 - [1340 ISO 20022 runs beside the ledger, with its messages at relays](decisions/1340-iso-20022-beside-the-ledger.md)
+- [2060 One resolver finds the payment that a message is about](decisions/2060-one-resolver-finds-a-messages-payment.md)
+- [2061 An inbox's items get a second name, which outlasts a restore](decisions/2061-names-that-outlast-a-restore.md)
+- [2062 A gateway demands its hubs' certificates, on loopback too](decisions/2062-a-gateway-demands-certificates.md)
+- [2090 A fetch is found, absent or unknown, and waits in a bounded lane](decisions/2090-a-fetch-has-three-outcomes.md)
+- [2091 The relays are a replicated store, with quorums, digests and a scrub](decisions/2091-the-relays-are-a-replicated-store.md)
 
 ### Operating a cluster
 
@@ -315,6 +325,8 @@ These ten decisions explain the system, and are best read in this order.
 - [1960 Survivors prove that a standby's cut is of their history](decisions/1960-survivors-prove-the-standbys-cut.md)
 - [1781 A standby carries a recovered ledger's signed word to the old site](decisions/1781-a-standby-carries-the-new-ledgers-word.md)
 - [1041 A recovery adds the witness's entries to the survivors' logs before it plans](decisions/1041-a-recovery-reads-the-witnesss-entries.md)
+- [2150 One table says what a ledger that has ended may still do](decisions/2150-one-table-for-a-ledger-that-has-ended.md)
+- [2180 One function changes a cluster file's ledger](decisions/2180-one-function-changes-a-files-ledger.md)
 
 ### Testing
 
@@ -620,6 +632,26 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-950](bugs/clients-950-step-3-spared-a-transfer-that-was-given-up.md) | Across two changes of ledger, step 3 spared a transfer that had been given up | Fixed |
 | [clients-951](bugs/clients-951-step-4-paid-anew-too-little-and-too-much.md) | Step 4 did not pay an expired hold anew, and let a returned payment be paid twice | Fixed |
 | [clients-1652](bugs/clients-1652-the-rust-client-cannot-read-a-new-reason.md) | The Rust client cannot read a reason for a decline that is newer than itself | Fixed |
+| [clients-2063](bugs/clients-2063-a-refused-payment-is-reported-as-settled.md) | A refused payment is reported as settled | Fixed |
+| [clients-2064](bugs/clients-2064-a-declined-return-is-reported-as-settled.md) | A question about a return gets the payment's status | Fixed |
+| [clients-2065](bugs/clients-2065-a-receipt-for-a-recall-settles-the-payment.md) | A receipt for a recall settles the recalled payment | Fixed |
+| [clients-2066](bugs/clients-2066-an-accept-or-a-return-hits-another-banks-payment.md) | An acceptance or a return hits another bank's payment | Fixed |
+| [clients-2067](bugs/clients-2067-another-banks-account-number-picks-the-account.md) | Another bank's account number picks the account | Fixed |
+| [clients-2068](bugs/clients-2068-a-part-is-reported-as-settled.md) | A part of a payment is reported as `ACSC` | Fixed |
+| [clients-2069](bugs/clients-2069-a-second-currency-passes-the-check.md) | A second `Ccy` passes the check | Fixed |
+| [clients-2070](bugs/clients-2070-a-quoted-payment-is-paid.md) | A message that only quotes a payment is paid | Fixed |
+| [clients-2071](bugs/clients-2071-a-payment-for-next-month-settles-today.md) | A payment's own terms are ignored | Fixed |
+| [clients-2072](bugs/clients-2072-the-other-bank-cannot-read-a-message.md) | The other bank cannot read a message that has moved money | Fixed |
+| [clients-2073](bugs/clients-2073-after-a-restore-one-key-means-two-things.md) | After a restore, one key is both `ACSC` and `RJCT` | Partly fixed |
+| [clients-2074](bugs/clients-2074-a-statement-dates-its-opening-balance-at-its-close.md) | A statement dates its opening balance at its close | Fixed |
+| [clients-2075](bugs/clients-2075-a-refused-return-cannot-be-corrected.md) | A return that came too early cannot be corrected | Fixed |
+| [clients-2078](bugs/clients-2078-release-9s-settled-messages-become-unreadable.md) | Messages that release 9 settled become unreadable | Fixed |
+| [clients-2079](bugs/clients-2079-an-unknown-type-counts-as-a-payment.md) | A receipt for a recall settles the payment if its type is spelt otherwise | Fixed |
+| [clients-2080](bugs/clients-2080-silent-relays-make-a-right-acceptance-wrong.md) | Silent relays turn a right acceptance into `wrong_original` | Fixed |
+| [clients-2092](bugs/clients-2092-a-slow-relay-voids-a-payment.md) | A gateway voids good payments when a relay is slow or away | Fixed |
+| [clients-2093](bugs/clients-2093-an-inbox-voids-a-hold-from-the-api.md) | Reading an ISO 20022 inbox voids holds that were made through the API | Fixed |
+| [clients-2094](bugs/clients-2094-statements-lose-their-references.md) | Statements silently lose their references under load | Fixed |
+| [clients-2095](bugs/clients-2095-a-recall-is-dropped-for-good.md) | A recall that got 202 is dropped for good | Fixed |
 | [clients-2210](bugs/clients-2210-the-end-of-a-stopped-batch-overtakes-its-start.md) | The end of a stopped ordered batch can overtake its start | Fixed |
 | [clients-2211](bugs/clients-2211-a-split-amount-becomes-a-small-hold.md) | `batch` reads the amount 2,500 as a hold of 2 for 500 seconds | Fixed |
 | [clients-2212](bugs/clients-2212-a-mainframe-file-pays-nothing.md) | `batch` pays nothing of a file with a mainframe's line ends, and exits with 0 | Fixed |
@@ -665,7 +697,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-186](bugs/ledger-186-a-members-block-refuses-an-operators-funding.md) | A member's own block refused an operator's funding or withdrawal | Fixed |
 | [ledger-187](bugs/ledger-187-a-block-without-a-revision-acts-twice.md) | A block without `block_revision` could act twice in one call | Fixed |
 | [ledger-188](bugs/ledger-188-holds-expire-while-full-disks-refuse-their-posts.md) | Holds expired while full disks refused their posts | Fixed |
-| [ledger-192](bugs/ledger-192-wrong-clocks-decide-holds-and-deadlines.md) | Wrong clocks expired holds, declined payments, or let them settle late | Partly fixed |
+| [ledger-192](bugs/ledger-192-wrong-clocks-decide-holds-and-deadlines.md) | Wrong clocks expired holds, declined payments, or let them settle late | Fixed |
 | [ledger-193](bugs/ledger-193-a-late-unblock-lifts-a-newer-block.md) | A late unblock lifted a newer block | Fixed |
 | [ledger-195](bugs/ledger-195-a-restored-statement-shows-money-before-the-opening.md) | After a restore from a backup of `eb8aab4`, a statement showed money before its account was opened | Fixed |
 | [ledger-246](bugs/ledger-246-a-refused-opening-opened-the-account.md) | An opening was refused, and the same request then opened the account | Fixed |
@@ -674,7 +706,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-290](bugs/ledger-290-one-slow-clock-stops-every-hold.md) | One slow clock stops every hold, if it is all that is heard of its site | Fixed |
 | [ledger-440](bugs/ledger-440-clocks-that-are-set-right-after-the-start-are-not-believed.md) | Clocks that were set right just after the start were not believed | Fixed |
 | [ledger-441](bugs/ledger-441-one-restarted-node-confirms-a-jump.md) | In a lone site, one restarted node confirmed a jump of the clocks | Fixed |
-| [ledger-442](bugs/ledger-442-small-jumps-pass-the-promised-200-ms.md) | Small jumps of the clocks passed the promised 200 ms | Partly fixed |
+| [ledger-442](bugs/ledger-442-small-jumps-pass-the-promised-200-ms.md) | Small jumps of the clocks passed the promised 200 ms | Fixed |
 | [ledger-443](bugs/ledger-443-a-forbidden-block-takes-effect-later.md) | A block that was refused for good took effect later | Fixed |
 | [ledger-444](bugs/ledger-444-a-gateway-that-hears-too-few-clocks-has-no-doubt.md) | A gateway that heard too few clocks let payments settle after their deadlines | Fixed |
 | [ledger-445](bugs/ledger-445-a-dispute-within-a-site-waives-the-witness.md) | A dispute within a lone site waived the witness's clock | Fixed |
@@ -778,6 +810,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-1365](bugs/liveness-1365-commands-past-the-bound-on-unstable-epochs.md) | Commands were logged past the bound on unstable epochs | Fixed |
 | [ledger-1366](bugs/ledger-1366-a-settlement-time-before-its-transfer.md) | A settlement time was 45 ms before its transfer was sent | Fixed |
 | [ledger-1610](bugs/ledger-1610-an-ordered-row-lacked-its-batchs-headroom.md) | An ordered row lacked the headroom that its batch had brought | Fixed |
+| [ledger-2157](bugs/ledger-2157-an-ordered-batch-is-logged-for-each-row.md) | An ordered batch is logged again for each of its rows | Partly fixed |
 | [ledger-2213](bugs/ledger-2213-a-delayed-unblock-lifts-a-later-block.md) | A delayed unblock lifts a block that another program confirmed later | Open |
 | [ledger-2220](bugs/ledger-2220-a-refused-opening-succeeds-when-retried.md) | A refused opening creates its money when it is retried | Open |
 | [ledger-2221](bugs/ledger-2221-a-cursor-past-a-lost-cut-off-is-accepted.md) | A feed cursor past a lost cut-off is accepted once that number is taken again | Open |
@@ -787,6 +820,12 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [liveness-1022](bugs/liveness-1022-an-overloaded-leader-answered-every-call-too-late.md) | An overloaded leader answered every call too late | Fixed |
 | [liveness-1026](bugs/liveness-1026-a-lone-site-and-the-witness-waited-for-each-other.md) | A restarted lone site and the witness waited for each other | Fixed |
+| [liveness-2008](bugs/liveness-2008-copies-of-members-calls-kept-a-backlog-full.md) | Copies of members' calls kept a leader's backlog full | Fixed |
+| [liveness-2096](bugs/liveness-2096-recalls-never-come-over-a-long-or-thin-line.md) | Recalls never come over a long or a thin line | Fixed |
+| [liveness-2120](bugs/liveness-2120-a-feed-that-fell-behind-stayed-behind.md) | A large bank's feed that fell behind stayed behind, and its holds expired | Fixed |
+| [liveness-2121](bugs/liveness-2121-drills-passed-while-prompt-holds-expired.md) | Drills passed while prompt holds expired | Fixed |
+| [liveness-2158](bugs/liveness-2158-listing-holds-stalls-every-bank.md) | Listing many holds takes healthy nodes out of service | Fixed |
+| [liveness-2159](bugs/liveness-2159-an-overload-sends-a-lone-sites-leaders-round.md) | An overload sends a lone site's leaders round and round | Narrowed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -922,12 +961,28 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-948](bugs/operations-948-the-upgrade-left-out-the-backup-host.md) | The steps of an upgrade left out the hosts that take backups | Fixed |
 | [operations-952](bugs/operations-952-the-status-hides-the-witnesss-full-disk.md) | The status does not show that the witness's disk is full | Fixed |
 | [operations-955](bugs/operations-955-a-lab-looked-for-its-stores-elsewhere.md) | `lab restore` announced a loss of unknown age beside sound object stores | Fixed |
-| [operations-1171](bugs/operations-1171-recover-trusted-an-old-witness.md) | `recover` trusted a witness that the survivors showed to be old | Narrowed |
+| [operations-1171](bugs/operations-1171-recover-trusted-an-old-witness.md) | `recover` trusted a witness that the survivors showed to be old | Fixed |
 | [operations-1611](bugs/operations-1611-the-list-after-a-loss-lacked-stops-and-caps.md) | After a loss, the commands did not say to repeat stops of debits and caps | Fixed |
 | [operations-1613](bugs/operations-1613-a-members-settlement-did-not-add-up.md) | `settlement` told a member that the books do not add up | Fixed |
 | [operations-1650](bugs/operations-1650-a-promotion-left-the-operator-without-a-certificate.md) | A promotion left the operator without a valid certificate | Fixed |
 | [operations-1870](bugs/operations-1870-memory-still-grows-after-two-hours.md) | A node's memory still grows after two hours of payments | Open |
 | [operations-1910](bugs/operations-1910-a-recovery-compares-only-the-standbys-epoch.md) | A recovery compares only the standby's epoch with the survivors' | Fixed |
+| [operations-2033](bugs/operations-2033-an-install-erased-the-machines-settings.md) | an install erased the machine's own settings | Fixed |
+| [operations-2077](bugs/operations-2077-the-central-banks-file-has-an-altered-agent.md) | The central bank's file has an altered agent | Fixed |
+| [operations-2151](bugs/operations-2151-recover-revives-a-moved-ledger.md) | A recovery revives a ledger that has moved | Fixed |
+| [operations-2152](bugs/operations-2152-a-moved-ledger-confirms-backups-and-revocations.md) | A ledger that has moved confirms backups and revocations | Fixed |
+| [operations-2153](bugs/operations-2153-a-moved-ledger-moves-again.md) | A ledger that has moved takes a new standby, and moves again | Fixed |
+| [operations-2180](bugs/operations-2180-a-repeated-promotion-ignored-a-ledger-that-served.md) | A repeated promotion ignored an old ledger that served again | Fixed |
+| [operations-2181](bugs/operations-2181-a-recovery-took-an-earlier-standby.md) | A recovery took an earlier standby for the present one | Fixed |
+| [operations-2182](bugs/operations-2182-a-promoted-rehearsal-passed-for-the-real-ledger.md) | A promoted rehearsal passed for the real ledger | Fixed |
+| [operations-2183](bugs/operations-2183-a-recovery-revoked-its-own-survivors.md) | A recovery revoked its own survivors | Fixed |
+| [operations-2184](bugs/operations-2184-two-promotions-converted-to-two-ledgers.md) | Two promotions at once converted machines to two ledgers | Fixed |
+| [operations-2185](bugs/operations-2185-a-promotion-told-the-operator-to-empty-serving-machines.md) | A repeated promotion told the operator to empty the serving machines | Fixed |
+| [operations-2187](bugs/operations-2187-a-rotten-block-at-the-standby.md) | One rotten block at the standby stopped a recovery, or a promoted ledger | Partly fixed |
+| [operations-2188](bugs/operations-2188-a-backup-saw-a-loss-and-hid-it.md) | A backup saw a loss, and hid it | Fixed |
+| [operations-2189](bugs/operations-2189-a-damaged-backup-was-built-on-and-its-alert-ended.md) | A damaged backup was built on, and an older copy ended its alert | Fixed |
+| [operations-2190](bugs/operations-2190-verify-said-sound-without-reading-a-store.md) | `verify` said `sound` without reading a store | Fixed |
+| [operations-2192](bugs/operations-2192-a-restriction-that-the-standby-lacked-exited-with-0.md) | A restriction that the standby lacked exited with 0 | Fixed |
 | [operations-2225](bugs/operations-2225-a-bookings-id-can-be-used-up.md) | A net can never be booked once its booking's ID is used for something else | Open |
 | [operations-2226](bugs/operations-2226-one-huge-net-stops-every-settlement.md) | One huge net stops every member's settlement | Open |
 | [operations-2227](bugs/operations-2227-the-recipe-for-a-default-credits-twice.md) | The manual's recipe for a default credits the bank twice | Fixed |
@@ -935,7 +990,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-2231](bugs/operations-2231-two-runs-of-seal-make-replace-a-seal.md) | Two runs of `seal make` at once replace a seal | Open |
 | [operations-2233](bugs/operations-2233-one-slow-clock-hides-the-standbys-lag.md) | One slow clock hides the standby's lag | Open |
 | [operations-2241](bugs/operations-2241-a-new-root-shuts-out-release-8-commands.md) | A new root shuts out members that use the command of release 8 | Open |
-| [operations-2242](bugs/operations-2242-a-new-standby-is-revoked-from-the-start.md) | A new standby's certificate can be revoked from the start | Open |
+| [operations-2242](bugs/operations-2242-a-new-standby-is-revoked-from-the-start.md) | A new standby's certificate can be revoked from the start | Fixed |
 | [operations-2243](bugs/operations-2243-no-alert-while-payments-are-paused.md) | No alert fires while every payment is paused | Open |
 | [operations-2244](bugs/operations-2244-a-used-proposal-is-shown-as-awaiting-approval.md) | After a loss, a proposal that was used is listed as awaiting approval | Open |
 | [operations-2245](bugs/operations-2245-an-empty-node-without-stores-waits-in-silence.md) | An empty node whose cluster file lacks `history` waits for ever | Open |
@@ -1039,6 +1094,16 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-1161](bugs/replication-1161-a-standby-machine-that-is-behind-ends-the-wait.md) | A standby's machine that is empty or behind ends the wait after a full stop | Fixed |
 | [replication-1172](bugs/replication-1172-a-restart-of-the-witness-stranded-a-handover.md) | A restart of the witness stranded a handover | Fixed |
 | [replication-1173](bugs/replication-1173-the-status-promises-a-handover-to-a-split-site.md) | The status promises a handover to a site whose machines are cut from each other | Fixed |
+| [replication-2000](bugs/replication-2000-the-witness-acknowledged-entries-that-it-dropped.md) | The witness acknowledged entries that it dropped | Fixed |
+| [replication-2002](bugs/replication-2002-a-full-witness-that-restarted-stayed-full.md) | A full witness that restarted stayed full | Fixed |
+| [replication-2003](bugs/replication-2003-an-emptied-witness-never-protected-a-cut-site-again.md) | An emptied witness never protected a cut site again | Fixed |
+| [replication-2004](bugs/replication-2004-protected-was-guessed-from-heartbeats.md) | "Protected" was guessed from heartbeats | Fixed |
+| [replication-2005](bugs/replication-2005-a-deposed-leader-kept-the-heir-from-taking-over.md) | A deposed leader kept the heir from taking over | Fixed |
+| [replication-2006](bugs/replication-2006-a-lone-site-outran-its-witness.md) | A lone site outran its witness | Fixed |
+| [replication-2007](bugs/replication-2007-the-heir-answered-during-a-cut.md) | The heir answered during a cut | Fixed |
+| [replication-2030](bugs/replication-2030-an-emptied-heir-let-the-former-holder-go-on.md) | the former holder went on without what its heir had acknowledged | Fixed |
+| [replication-2032](bugs/replication-2032-rolled-back-disks-paid-twice.md) | rolled-back disks paid twice, past each defence | Partly fixed |
+| [replication-2034](bugs/replication-2034-a-named-follower-could-never-end-the-wait.md) | a named follower could never end the wait | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -1097,7 +1162,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-76](bugs/security-76-large-proposals-cause-a-failover.md) | Large proposals cause a failover | Fixed |
 | [security-118](bugs/security-118-the-witness-confirmed-a-revocation-that-it-could-not-prove.md) | The witness confirmed a revocation that it could not prove after a crash | Fixed |
 | [security-137](bugs/security-137-a-restore-makes-a-second-key.md) | A restore silently gave its operator a second key, with every role | Fixed |
-| [security-138](bugs/security-138-a-loss-undoes-the-two-person-rule.md) | A restore or a recovery turned the two-person rule off, and revived a cancelled proposal | Partly fixed |
+| [security-138](bugs/security-138-a-loss-undoes-the-two-person-rule.md) | A restore or a recovery turned the two-person rule off, and revived a cancelled proposal | Fixed |
 | [security-189](bugs/security-189-an-ordered-batch-of-approved-transfers-is-refused.md) | An ordered batch was refused although every transfer in it was approved | Fixed |
 | [security-190](bugs/security-190-a-revoked-keys-vote-still-counts.md) | A revoked operator's vote still counted | Fixed |
 | [security-191](bugs/security-191-an-approval-does-not-bind-the-owner.md) | An approval did not bind the account's owner | Fixed |
@@ -1152,15 +1217,22 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-965](bugs/security-965-a-site-that-is-behind-demands-a-second-operator.md) | At a site that was catching up, a large revocation needs a second operator even without the rule | Fixed |
 | [security-1631](bugs/security-1631-an-earlier-ca-pem-brought-a-retired-root-back.md) | An earlier `ca.pem` brought a retired root back | Fixed |
 | [security-1651](bugs/security-1651-the-standbys-earlier-certificate-stays-valid.md) | The command that ends the standby's rotation fails | Fixed |
+| [security-2076](bugs/security-2076-any-local-user-pays-through-a-gateway.md) | Any user of a gateway's machine can pay in the bank's name | Fixed |
+| [security-2103](bugs/security-2103-an-erased-message-stays-in-the-log.md) | An erased message stays in a relay's files | Fixed |
+| [security-2104](bugs/security-2104-every-local-user-reads-a-relays-files.md) | Every local user can read a relay's messages | Fixed |
+| [security-2105](bugs/security-2105-a-viewer-reads-every-message.md) | Any operator reads every ISO 20022 message, unrecorded | Fixed |
+| [security-2106](bugs/security-2106-a-relay-serves-a-revoked-key.md) | A relay serves a key after its revocation has succeeded | Fixed |
+| [security-2110](bugs/security-2110-a-relay-believes-a-ledger-that-has-moved.md) | A relay believes a ledger that has moved | Fixed |
+| [security-2154](bugs/security-2154-one-request-closes-or-reopens-the-ledger.md) | One request closes the ledger for good, or reopens one that has moved | Fixed |
 | [security-2223](bugs/security-2223-some-refused-acts-are-not-audited.md) | Some refused acts of an operator are missing from the audit log | Open |
 | [security-2224](bugs/security-2224-a-machine-is-added-without-an-audit-entry.md) | A machine can be added without an audit entry | Open |
 | [security-2229](bugs/security-2229-a-seal-shows-another-members-balance.md) | A seal can tell one member another's balance | Open |
 | [security-2230](bugs/security-2230-seal-make-signs-over-an-altered-seal.md) | `seal make` signs over an altered seal | Open |
-| [security-2236](bugs/security-2236-a-refreshed-file-revokes-in-the-old-ledger.md) | After a promotion, a second admin host revokes keys in the old ledger | Open |
+| [security-2236](bugs/security-2236-a-refreshed-file-revokes-in-the-old-ledger.md) | After a promotion, a second admin host revokes keys in the old ledger | Fixed |
 | [security-2237](bugs/security-2237-a-revoked-standby-key-stops-the-ledger.md) | A standby's revoked key can stop the ledger | Open |
 | [security-2238](bugs/security-2238-a-wrong-id-ends-every-standby.md) | One operator ends the standby with a wrong ID, and a restore can then panic | Open |
-| [security-2239](bugs/security-2239-a-promotion-uses-up-its-operators-revocation.md) | Whoever promotes the standby cannot revoke a stolen key that day | Open |
-| [security-2240](bugs/security-2240-a-retired-root-comes-back.md) | A restore or a promotion brings a retired root back | Open |
+| [security-2239](bugs/security-2239-a-promotion-uses-up-its-operators-revocation.md) | Whoever promotes the standby cannot revoke a stolen key that day | Partly fixed |
+| [security-2240](bugs/security-2240-a-retired-root-comes-back.md) | A restore or a promotion brings a retired root back | Partly fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -1237,9 +1309,24 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [storage-1380](bugs/storage-1380-a-gap-closed-over-records-that-were-only-cached.md) | After a failed fsync, a gap closed over records that were only in the cache | Fixed |
 | [storage-1381](bugs/storage-1381-a-repair-went-to-a-deleted-file.md) | A repair went to a file that had been deleted | Fixed |
 | [storage-1382](bugs/storage-1382-a-refilled-node-may-report-false-damage.md) | With object storage, a refilled node reported damage that it did not have | Fixed |
+| [storage-2001](bugs/storage-2001-a-full-disk-stopped-the-witness.md) | A full disk stopped the witness | Fixed |
+| [storage-2035](bugs/storage-2035-one-node-locked-the-others-out-of-a-folder.md) | under the systemd unit, one node locked the others out of a folder | Fixed |
+| [storage-2097](bugs/storage-2097-a-message-has-one-copy.md) | An acknowledged ISO 20022 message has one copy, and no backup | Fixed |
+| [storage-2098](bugs/storage-2098-two-texts-of-one-return.md) | The relays keep two texts of one return | Fixed |
+| [storage-2099](bugs/storage-2099-a-damaged-return-passes-as-exact.md) | A damaged return passes as its sender's exact text | Fixed |
+| [storage-2100](bugs/storage-2100-a-relay-never-copies-back-what-it-erased.md) | A relay never copies back what a wrong clock made it erase | Fixed |
+| [storage-2101](bugs/storage-2101-one-bad-page-stops-a-relays-copying.md) | One bad page keeps all messages from a new relay | Fixed |
+| [storage-2102](bugs/storage-2102-a-full-relay-cannot-erase-or-start.md) | A full relay can neither erase nor start | Fixed |
+| [storage-2107](bugs/storage-2107-the-wrong-sites-relays-make-a-quorum.md) | The other site's relays make a quorum while one site serves alone | Fixed |
+| [storage-2108](bugs/storage-2108-when-a-relay-may-deny-a-message.md) | A relay denies messages too early after a refill, and never after a restart in an outage | Fixed |
+| [storage-2109](bugs/storage-2109-damage-from-release-9-spreads.md) | A return that was damaged under release 9 spreads to new relays | Narrowed |
+| [storage-2155](bugs/storage-2155-a-cut-link-fills-the-other-site.md) | A long cut of the link fills the other site's disks | Fixed |
+| [storage-2156](bugs/storage-2156-an-unreadable-file-grows.md) | An archive file that cannot be read grows without end | Fixed |
 | [storage-2234](bugs/storage-2234-a-brief-500-makes-the-ledger-unsound.md) | Two seconds of errors from a store make `verify` say `unsound` | Open |
 | [storage-2235](bugs/storage-2235-neighbouring-damaged-blocks-are-never-repaired.md) | Damaged blocks that are neighbours are never repaired | Open |
 | [promises-1632](bugs/promises-1632-the-checker-demanded-partial-totals-after-any-migration.md) | The Go checker demanded partial totals after any migration | Fixed |
+| [promises-2191](bugs/promises-2191-a-recovery-paid-a-return-that-was-refused-for-good.md) | A recovery paid a return that was refused for good | Fixed |
+| [recovery-2009](bugs/recovery-2009-a-recovery-holds-all-the-witnesss-entries-in-memory.md) | A recovery holds all the witness's entries in memory | Open |
 
 ## How to read an entry
 
