@@ -697,7 +697,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-186](bugs/ledger-186-a-members-block-refuses-an-operators-funding.md) | A member's own block refused an operator's funding or withdrawal | Fixed |
 | [ledger-187](bugs/ledger-187-a-block-without-a-revision-acts-twice.md) | A block without `block_revision` could act twice in one call | Fixed |
 | [ledger-188](bugs/ledger-188-holds-expire-while-full-disks-refuse-their-posts.md) | Holds expired while full disks refused their posts | Fixed |
-| [ledger-192](bugs/ledger-192-wrong-clocks-decide-holds-and-deadlines.md) | Wrong clocks expired holds, declined payments, or let them settle late | Fixed |
+| [ledger-192](bugs/ledger-192-wrong-clocks-decide-holds-and-deadlines.md) | Wrong clocks expired holds, declined payments, or let them settle late | Partly fixed |
 | [ledger-193](bugs/ledger-193-a-late-unblock-lifts-a-newer-block.md) | A late unblock lifted a newer block | Fixed |
 | [ledger-195](bugs/ledger-195-a-restored-statement-shows-money-before-the-opening.md) | After a restore from a backup of `eb8aab4`, a statement showed money before its account was opened | Fixed |
 | [ledger-246](bugs/ledger-246-a-refused-opening-opened-the-account.md) | An opening was refused, and the same request then opened the account | Fixed |
@@ -706,7 +706,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-290](bugs/ledger-290-one-slow-clock-stops-every-hold.md) | One slow clock stops every hold, if it is all that is heard of its site | Fixed |
 | [ledger-440](bugs/ledger-440-clocks-that-are-set-right-after-the-start-are-not-believed.md) | Clocks that were set right just after the start were not believed | Fixed |
 | [ledger-441](bugs/ledger-441-one-restarted-node-confirms-a-jump.md) | In a lone site, one restarted node confirmed a jump of the clocks | Fixed |
-| [ledger-442](bugs/ledger-442-small-jumps-pass-the-promised-200-ms.md) | Small jumps of the clocks passed the promised 200 ms | Fixed |
+| [ledger-442](bugs/ledger-442-small-jumps-pass-the-promised-200-ms.md) | Small jumps of the clocks passed the promised 200 ms | Partly fixed |
 | [ledger-443](bugs/ledger-443-a-forbidden-block-takes-effect-later.md) | A block that was refused for good took effect later | Fixed |
 | [ledger-444](bugs/ledger-444-a-gateway-that-hears-too-few-clocks-has-no-doubt.md) | A gateway that heard too few clocks let payments settle after their deadlines | Fixed |
 | [ledger-445](bugs/ledger-445-a-dispute-within-a-site-waives-the-witness.md) | A dispute within a lone site waived the witness's clock | Fixed |
@@ -805,7 +805,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-1413](bugs/liveness-1413-a-rejoin-with-payments-did-not-finish.md) | A rejoin with payments did not finish | Fixed |
 | [liveness-1531](bugs/liveness-1531-a-lone-site-ran-too-few-calls.md) | A lone site ran too few calls at a time | Fixed |
 | [liveness-1532](bugs/liveness-1532-a-live-feed-stayed-with-a-former-replica.md) | A live feed could stay with a replica that no longer answered | Fixed |
-| [liveness-1901](bugs/liveness-1901-feeds-fall-behind-on-starved-machines.md) | Feeds fall behind on starved machines, and prompt holds expire | Open |
+| [liveness-1901](bugs/liveness-1901-feeds-fall-behind-on-starved-machines.md) | Feeds fall behind on starved machines, and prompt holds expire | Partly fixed |
 | [storage-1364](bugs/storage-1364-a-checkpoint-without-its-receipt.md) | A replica that was moving away took a checkpoint without its receipt | The check was wrong |
 | [liveness-1365](bugs/liveness-1365-commands-past-the-bound-on-unstable-epochs.md) | Commands were logged past the bound on unstable epochs | Fixed |
 | [ledger-1366](bugs/ledger-1366-a-settlement-time-before-its-transfer.md) | A settlement time was 45 ms before its transfer was sent | Fixed |
@@ -1162,7 +1162,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-76](bugs/security-76-large-proposals-cause-a-failover.md) | Large proposals cause a failover | Fixed |
 | [security-118](bugs/security-118-the-witness-confirmed-a-revocation-that-it-could-not-prove.md) | The witness confirmed a revocation that it could not prove after a crash | Fixed |
 | [security-137](bugs/security-137-a-restore-makes-a-second-key.md) | A restore silently gave its operator a second key, with every role | Fixed |
-| [security-138](bugs/security-138-a-loss-undoes-the-two-person-rule.md) | A restore or a recovery turned the two-person rule off, and revived a cancelled proposal | Fixed |
+| [security-138](bugs/security-138-a-loss-undoes-the-two-person-rule.md) | A restore or a recovery turned the two-person rule off, and revived a cancelled proposal | Partly fixed |
 | [security-189](bugs/security-189-an-ordered-batch-of-approved-transfers-is-refused.md) | An ordered batch was refused although every transfer in it was approved | Fixed |
 | [security-190](bugs/security-190-a-revoked-keys-vote-still-counts.md) | A revoked operator's vote still counted | Fixed |
 | [security-191](bugs/security-191-an-approval-does-not-bind-the-owner.md) | An approval did not bind the account's owner | Fixed |

@@ -8,6 +8,6 @@
 
 **Cause.** `open` in `csv_file/mod.rs` accepts any header.
 
-**Fix.** A header that contains another kind of line end is refused, and the message names it.
+**Fix.** A header that contains another kind of line end is refused, and the message names it. A second tester got past that with the same file in ISO 8859-1, so a header that has other columns and no line end is refused too.
 
 **Test.** `a_file_with_a_mainframes_line_ends_is_not_taken_for_a_header_without_rows`.

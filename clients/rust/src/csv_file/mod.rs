@@ -171,6 +171,12 @@ impl<const N: usize> CsvFile<N> {
             }
         }
         file.check_is_one_line()?;
+        // The same goes for a line end that is not even valid text, such as a mainframe's in ISO 8859-1.
+        if file.records.is_unfinished && file.ignored_columns().next().is_some() {
+            return Err(file.bad(
+                "the file has no line end, so all of it reads as a header; save it with ordinary line ends",
+            ));
+        }
         Ok(file)
     }
 

@@ -159,7 +159,8 @@ fn seconds_could_be_an_amounts_end_only_in_a_file_that_has_rows_without_them() {
 
 #[test]
 fn a_file_with_a_mainframes_line_ends_is_not_taken_for_a_header_without_rows() {
-    for end in ['\u{85}', '\u{2028}'] {
+    // A byte that is not valid UTF-8 is read as the last of these.
+    for end in ['\u{85}', '\u{2028}', '\u{fffd}'] {
         let read = read_holds(&format!("credit,amount,note{end}2,500,rent{end}"));
         assert!(read.is_err_and(|error| error.contains("ordinary line ends")), "{end:?}");
     }
