@@ -37,3 +37,4 @@ At 2,000 payments a second an inbox fills with 4,000 messages a second, so it ca
 
 **What it does not cure:** a lack of CPU. One run had 500 mixed payments a second and a fault every few seconds, with the whole lab on four cores of a machine whose load was about 150.
 It had no violation. But the payer's first answer alone took 1.2 s, the inboxes fell 24 s behind a time-out of 5 s, and 18,574 of 22,500 payments expired, where about 1,100 were meant to.
+That was the first version of the quorums, and the cause was not established. On the final code the same run kept up, with 1,072 expiries and inboxes at most 3.0 s behind. Release 9 then had 1,136, and 2.5 s.
