@@ -1,6 +1,6 @@
 # clients-2073: After a restore, one key is both `ACSC` and `RJCT`
 
-**Status:** Fixed for a hub that compares by `event`. `key` is unchanged on purpose.
+**Status:** Fixed for a hub that compares by `event`. `key` is unchanged on purpose, which `testing/known_issues/after_a_restore_an_inbox_key_has_two_meanings.py` shows.
 
 **Found by:** A model that tested the gateways of release 9 from outside.
 
