@@ -25,13 +25,15 @@ Only the kept options were built. The others were rejected by reasoning, so they
 | How the witness hears of it | From the stores | Rejected. It has no key |
 | | **From a field of the replicas' statuses that only the witness used** | Kept. No format changes, so the rule holds before the switch to version 10 |
 | A store that was down before the stop | Judge its mark by how far the logs are past it | Rejected. An idle ledger logs little, so no number of entries stands for a time |
-| | **Each node notes on its own disk which stores have failed for five seconds** | Kept. Every copy of the disk from that time has the note |
+| | **Each node notes on its own disk which stores have not taken the mark for ten seconds** | Kept. Every copy of the disk from that time has the note |
 
 ## Wrong guesses
 We first meant the standby and a named follower to be only further waits, and never a word, because that is simpler. But a cluster that has either, and no mark, would then have needed a vouch where release 9 needed none.
 So the poll goes on if every data node refuses calls until it has heard from one of them.
 
 We first let any replica's reading of the mark count. A site that has run on may have read it up to a second before the other site's last commit, so a machine of the restarted site must have read it.
+
+We first counted a store as behind once writes to it had timed out for five seconds. On a busy disk such writes still arrive, and a full stop would then have needed a vouch. A store is now judged by what is read from it.
 
 ## What it costs
 - A cluster without a mark, a standby or a named follower needs two operators after a site and the witness have both restarted. The first start on the disks of release 9 is exempt.
@@ -43,7 +45,7 @@ We first let any replica's reading of the mark count. A site that has run on may
 - A copy from the last second before the stop. The nodes raise the mark in turns, so it is usually a sixth of that.
 - A mark that goes back together with the disks.
 - Without a mark: a witness that ran on but was cut off, or a standby that is given up during the wait.
-- `meridian recover` does not read the nodes' notes, so it takes a mark that had fallen behind for a current one.
+- A copy that is taken during a stop, if the ledger then resumes while every store is down, and the stores are back when the copy is.
 
 ## Tests
 The scripts in `testing/sim/src/scripts/marks.rs`, and `crates/meridian/tests/processes/marks.rs`. Half of the simulator's random runs have a true mark, which must never keep a sound ledger waiting.

@@ -42,6 +42,10 @@ impl Mark {
         }
     }
 
+    pub fn covers(&self, other: &Self) -> bool {
+        other.commits.iter().all(|(&group, commit)| commit.position <= self.position(group))
+    }
+
     /// How far the group is known to have committed.
     pub fn position(&self, group: GroupId) -> LogId {
         self.commits.get(&group).map(|commit| commit.position).unwrap_or_default()

@@ -83,7 +83,7 @@ fn disks_that_are_behind_the_mark_neither_resume_nor_pass_a_recovery_whoever_vou
     swap_with_copies(&dir, &["nodes"]);
     assert_eq!(verdict(&dir), "No acknowledged transfer can be lost.");
     unmount_the_mark(&dir);
-    assert!(verdict(&dir).contains("there is no mark"));
+    assert!(verdict(&dir).contains("there is no current mark"));
     mount_the_mark(&dir);
     lab(&dir, &["start all"]);
     assert_eq!(balance(&dir, 1), 0);
@@ -121,6 +121,7 @@ fn a_mark_that_could_not_be_raised_before_the_stop_is_no_word() {
 
     lab(&dir, &["kill all"]);
     mount_the_mark(&dir);
+    assert!(verdict(&dir).contains("there is no current mark"));
     lab(&dir, &["start all"]);
     await_a_wait_for(&dir, "`meridian vouch a1 a2 a3 b1 b2 b3 witness`");
     await_a_wait_for(&dir, "a current mark");

@@ -241,9 +241,9 @@ fn a_promotion_keeps_the_answers_that_the_ledger_has_lost_and_not_its_later_hist
         operators.map(|name| ask(&regions.0, &format!("vouch all --as {name}")))[1]["serves"]
             == true
     };
-    let [nodes, early] = ["nodes", "early"].map(|name| regions.0.path().join(name));
     lab(&["kill a3 --dir standby", "kill all --dir ."]);
-    assert!(Command::new("cp").arg("-a").args([&nodes, &early]).status().unwrap().success());
+    // The mark goes back too, or the ledger would not resume.
+    crate::marks::copy_aside(&regions.0, &["nodes", "mark"]);
     lab(&["start all --dir ."]);
     let await_payment = |machine, amount, silent: &str| {
         until(|| ask(&regions.0, "status").to_string().contains(silent));
@@ -255,7 +255,7 @@ fn a_promotion_keeps_the_answers_that_the_ledger_has_lost_and_not_its_later_hist
 
     // Only a3, which has missed that payment, sees the ledger come back without it.
     lab(&["wipe a2 --dir standby", "kill standby --dir .", "kill all --dir ."]);
-    fs::remove_dir_all(&nodes).and_then(|()| fs::rename(&early, &nodes)).unwrap();
+    crate::marks::swap_with_copies(&regions.0, &["nodes", "mark"]);
     lab(&["start a3 --dir standby", "start all --dir ."]);
     await_payment("a3", 6, "has not heard from a1, a2.");
     until(|| regions.machine("a3")["epoch"].as_u64() > regions.machine("a1")["epoch"].as_u64());

@@ -23,7 +23,7 @@ use crate::object_stores::open_mark_stores;
 /// The file in the data directory that lists the stores which are behind, one on each line.
 const NOTE: &str = "stores-behind-the-mark";
 /// How long a store may fail before it counts as behind. One that loses its power just before the nodes do must not.
-const BEHIND_AFTER: Duration = Duration::from_secs(5);
+const BEHIND_AFTER: Duration = Duration::from_secs(10);
 
 /// The event loop's end of the thread.
 pub(crate) struct Marker {
@@ -57,22 +57,20 @@ struct Keeper {
     /// Whether the disk is from a release that kept no mark, and this is its first start since. No store can have a
     /// mark then, and waiting for one would make every upgrade that stops all the nodes need a vouch.
     is_first_run: bool,
-    failing_since: BTreeMap<String, Instant>,
+    /// For each store, the oldest mark that it has failed to take and has not been seen to have since, and when that was.
+    owed: BTreeMap<String, (Instant, Mark)>,
 }
 
 impl Keeper {
     fn new(stores: Option<Stores>, ledger: Uuid, data: &Path, has_data: bool) -> Self {
-        let note = data.join(NOTE);
-        let text = std::fs::read_to_string(&note);
+        let (note, behind) = (data.join(NOTE), stores_behind(data));
         let is_first_run =
-            has_data && text.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound);
-        let behind = text.ok().map(|text| text.lines().map(str::to_owned).collect());
-        Self { stores, ledger, note, behind, is_first_run, failing_since: BTreeMap::new() }
+            has_data && behind.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        let behind = behind.ok();
+        Self { stores, ledger, note, behind, is_first_run, owed: BTreeMap::new() }
     }
 
     fn raise(&mut self, own: Option<Mark>, now: Instant) -> MarkFound {
-        // Until this node has commits to write, it only reads, or gives a new ledger its empty mark.
-        let has_commits = own.as_ref().is_some_and(|own| *own != Mark::default());
         let raise = |stored: Option<&[u8]>| {
             let mut mark = stored.and_then(decode).unwrap_or_default();
             mark.raise_to(own.as_ref()?);
@@ -83,27 +81,34 @@ impl Keeper {
         let is_behind = |store: &String| self.behind.as_ref().is_none_or(|it| it.contains(store));
         let mut found = summarise(&copies, is_behind);
         if self.is_first_run {
-            found =
-                MarkFound { mark: found.mark.or(Some(Mark::default())), is_current: true, ..found };
+            (found.is_current, found.mark) = (true, found.mark.or(Some(Mark::default())));
         }
-        if has_commits {
-            self.note_who_is_behind(&copies, now);
+        // Until this node has commits to write, it only reads, or gives a new ledger its empty mark.
+        if let Some(own) = own.filter(|own| *own != Mark::default()) {
+            self.note_who_is_behind(&copies, &own, now);
+            // Operators need not hear of a moment's trouble.
+            found.fault.take_if(|_| self.behind.iter().all(BTreeSet::is_empty));
         }
         found
     }
 
-    fn note_who_is_behind(&mut self, copies: &[MarkCopy], now: Instant) {
+    /// A write that has timed out may still arrive, and so may another node's. So a store is judged by what it has.
+    fn note_who_is_behind(&mut self, copies: &[MarkCopy], own: &Mark, now: Instant) {
         let mut behind = BTreeSet::new();
-        for MarkCopy { store, fault, .. } in copies {
-            let Some(fault) = fault else {
-                self.failing_since.remove(store);
-                continue;
-            };
-            let since = *self.failing_since.entry(store.clone()).or_insert_with(|| {
+        for MarkCopy { store, found, fault } in copies {
+            let found = found.as_deref().and_then(decode);
+            let has_caught_up =
+                |(_, owed): &(_, Mark)| found.as_ref().is_some_and(|it| it.covers(owed));
+            let has_caught_up = fault.is_none() || self.owed.get(store).is_some_and(has_caught_up);
+            if has_caught_up {
+                self.owed.remove(store);
+            }
+            let Some(fault) = fault else { continue };
+            let (since, _) = self.owed.entry(store.clone()).or_insert_with(|| (now, own.clone()));
+            if self.behind.iter().any(|it| it.contains(store)) && !has_caught_up {
+                behind.insert(store.clone());
+            } else if now >= *since + BEHIND_AFTER {
                 tracing::warn!(%fault, "cannot raise the mark in the store {store}");
-                now
-            });
-            if now >= since + BEHIND_AFTER || self.behind.iter().any(|it| it.contains(store)) {
                 behind.insert(store.clone());
             }
         }
@@ -115,10 +120,17 @@ impl Keeper {
     }
 }
 
-/// Reads the mark for a disaster recovery, and changes nothing.
-pub fn read_mark(cluster: &Cluster) -> Result<MarkFound> {
+/// Reads the mark for a disaster recovery, and changes nothing. It also returns the stores that have one.
+pub fn read_mark(cluster: &Cluster) -> Result<(MarkFound, Vec<String>)> {
     let copies = open_mark_stores(cluster)?.map(|it| it.raise_mark(cluster.id, |_| None));
-    Ok(summarise(&copies.unwrap_or_default(), |_| false))
+    let copies = copies.unwrap_or_default();
+    let having = copies.iter().filter(|it| it.found.is_some()).map(|it| it.store.clone());
+    Ok((summarise(&copies, |_| false), having.collect()))
+}
+
+/// The stores that the node of this data directory has last noted to be behind.
+pub(crate) fn stores_behind(data: &Path) -> std::io::Result<BTreeSet<String>> {
+    Ok(std::fs::read_to_string(data.join(NOTE))?.lines().map(str::to_owned).collect())
 }
 
 fn summarise(copies: &[MarkCopy], is_behind: impl Fn(&String) -> bool) -> MarkFound {
@@ -135,4 +147,34 @@ fn summarise(copies: &[MarkCopy], is_behind: impl Fn(&String) -> bool) -> MarkFo
 
 fn decode(stored: &[u8]) -> Option<Mark> {
     serde_json::from_slice(stored).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use objects::Fault;
+
+    use super::*;
+
+    #[test]
+    fn a_store_whose_writes_time_out_is_behind_only_if_they_do_not_arrive() {
+        let mark = |index: u32| {
+            let commit =
+                format!(r#"{{"position": {{"term": 2, "index": {index}}}, "fingerprint": 7}}"#);
+            format!(r#"{{"commits": {{"0": {commit}}}}}"#).into_bytes()
+        };
+        let (data, began) = (tempfile::tempdir().unwrap(), Instant::now());
+        let mut keeper = Keeper::new(None, Uuid::nil(), data.path(), false);
+        for second in 1..=15 {
+            let copy = |store: &str, has| MarkCopy {
+                store: store.into(),
+                found: Some(mark(has)),
+                fault: Some(Fault::Slow),
+            };
+            let (own, now) =
+                (decode(&mark(second + 2)).unwrap(), began + second * Duration::from_secs(1));
+            keeper.note_who_is_behind(&[copy("slow", second), copy("stuck", 1)], &own, now);
+            let expected = BTreeSet::from_iter((second > 10).then(|| "stuck".to_owned()));
+            assert_eq!(stores_behind(data.path()).unwrap(), expected, "after {second} s");
+        }
+    }
 }

@@ -266,6 +266,7 @@ impl Survivor<'_> {
             superseded_by,
             key,
             archive_gaps,
+            stores_behind_mark: crate::mark::stores_behind(self.data).unwrap_or_default(),
             archives: archives.into_iter().map(extent).collect(),
             ..logs
         })
