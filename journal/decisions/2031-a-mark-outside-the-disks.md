@@ -45,7 +45,7 @@ We first counted a store as behind once writes to it had timed out for five seco
 - A copy from the last second before the stop. The nodes raise the mark in turns, so it is usually a sixth of that.
 - A mark that goes back together with the disks.
 - Without a mark: a witness that ran on but was cut off, or a standby that is given up during the wait.
-- A copy that is taken during a stop, if the ledger then resumes while every store is down, and the stores are back when the copy is.
+- [A copy from just before every store fails](../bugs/replication-2036-copies-from-before-an-outage-of-the-marks-store.md), if the stores stay down until the full stop.
 
 ## Tests
 The scripts in `testing/sim/src/scripts/marks.rs`, and `crates/meridian/tests/processes/marks.rs`. Half of the simulator's random runs have a true mark, which must never keep a sound ledger waiting.

@@ -84,8 +84,14 @@ fn disks_that_are_behind_the_mark_neither_resume_nor_pass_a_recovery_whoever_vou
     assert_eq!(verdict(&dir), "No acknowledged transfer can be lost.");
     unmount_the_mark(&dir);
     assert!(verdict(&dir).contains("there is no current mark"));
-    mount_the_mark(&dir);
+
+    // Without their notes these look like disks of release 9, which need no mark unless its store is down.
+    for node in dir.cluster().data_nodes() {
+        fs::remove_file(node.data.join("stores-behind-the-mark")).unwrap();
+    }
     lab(&dir, &["start all"]);
+    await_a_wait_for(&dir, "is it mounted?");
+    mount_the_mark(&dir);
     assert_eq!(balance(&dir, 1), 0);
 }
 
@@ -142,4 +148,29 @@ fn a_recovery_does_not_rely_on_a_witness_that_has_restarted_since_the_lone_site_
     lab(&dir, &["kill all"]);
     dir.succeed("recover --lost a --yes --accept-loss --timeout 60 --cluster lab.json");
     assert_eq!(pay(&dir, 1, [1, 2], 1)["replayed"], true);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Only the disks that are lost have noted that the store was down.
+    #[test]
+    #[ignore = "it takes three full stops, to show what the journal proves"]
+    #[should_panic(expected = "the ledger has resumed without the transfer")]
+    fn copies_from_just_before_an_outage_of_the_marks_store_do_not_pass_for_the_newest() {
+        let dir = start_lab_with_two_operators();
+        lab(&dir, &["kill all"]);
+        copy_aside(&dir, &["nodes"]);
+        unmount_the_mark(&dir);
+        lab(&dir, &["start all"]);
+        await_a_wait_for(&dir, "`meridian vouch a1 a2 a3 b1 b2 b3 witness`");
+        vouch(&dir, 60);
+        assert_eq!(pay(&dir, 1, [1, 2], 1_000)["outcome"], "settled");
+        lab(&dir, &["kill all"]);
+        swap_with_copies(&dir, &["nodes"]);
+        mount_the_mark(&dir);
+        lab(&dir, &["start all"]);
+        let again = pay(&dir, 2, [1, 3], 1_000);
+        assert!(again["outcome"] != "settled", "the ledger has resumed without the transfer");
+    }
 }

@@ -80,7 +80,8 @@ impl Keeper {
         let copies = copies.unwrap_or_default();
         let is_behind = |store: &String| self.behind.as_ref().is_none_or(|it| it.contains(store));
         let mut found = summarise(&copies, is_behind);
-        if self.is_first_run {
+        // These may be copies from before the upgrade, which only a store that answers can rule out.
+        if self.is_first_run && found.fault.is_none() {
             (found.is_current, found.mark) = (true, found.mark.or(Some(Mark::default())));
         }
         // Until this node has commits to write, it only reads, or gives a new ledger its empty mark.
