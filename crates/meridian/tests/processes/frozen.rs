@@ -228,10 +228,12 @@ fn what_only_the_witness_has_is_recovered_and_stays_settled_and_sealed() {
     for dir in every("witnessed") {
         dir.succeed("lab wipe a --dir .");
         dir.lab().migrate().unwrap();
-        let report = dir.succeed("recover --lost a --yes --timeout 60 --cluster lab.json");
-        assert_eq!(report["may_lose_transfers"], false);
+        // The witness has stopped since the loss, so the command warns. It must still keep every answer.
+        let report =
+            dir.succeed("recover --lost a --yes --accept-loss --timeout 60 --cluster lab.json");
+        assert!(report["verdict"].to_string().contains("site a held the grant"), "{report}");
         dir.succeed("lab up --dir .");
-        expect_the_frozen_answers(&dir, "a1", &["recover", "revoke"]);
+        expect_the_frozen_answers(&dir, "a1", &["recover", "confirm_all_blocks", "revoke"]);
 
         for (words, then) in read_json::<BTreeMap<String, Value>>(&dir, "commands.json") {
             let now = dir.succeed(&format!("{words} --cluster lab.json"));

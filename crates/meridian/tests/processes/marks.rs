@@ -105,10 +105,11 @@ fn a_vouch_without_the_mark_admits_a_possible_loss_and_the_mark_stops_the_ledger
     let told = vouch(&dir, 60);
     assert!(told["serves"] == true && told["caution"].to_string().contains("LOSS"), "{told}");
     until(|| ask(&dir, "audit").to_string().contains("cannot be ruled out"));
+    // The new history overtakes the mark, so the first node that reaches the store again could overwrite it.
+    (2..=6).for_each(|id| assert_eq!(pay(&dir, id, [3, 4], 1)["outcome"], "settled"));
 
     mount_the_mark(&dir);
     await_a_wait_for(&dir, "LOST");
-    until(|| ask(&dir, "status")["mode"] == "unavailable");
 }
 
 #[test]

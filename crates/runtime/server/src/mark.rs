@@ -57,6 +57,8 @@ struct Keeper {
     /// Whether the disk is from a release that kept no mark, and this is its first start since. No store can have a
     /// mark then, and waiting for one would make every upgrade that stops all the nodes need a vouch.
     is_first_run: bool,
+    /// Whether any store has shown this process a mark.
+    has_found_one: bool,
     /// For each store, the oldest mark that it has failed to take and has not been seen to have since, and when that was.
     owed: BTreeMap<String, (Instant, Mark)>,
 }
@@ -67,12 +69,24 @@ impl Keeper {
         let is_first_run =
             has_data && behind.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound);
         let behind = behind.ok();
-        Self { stores, ledger, note, behind, is_first_run, owed: BTreeMap::new() }
+        Self {
+            stores,
+            ledger,
+            note,
+            behind,
+            is_first_run,
+            has_found_one: false,
+            owed: BTreeMap::new(),
+        }
     }
 
     fn raise(&mut self, own: Option<Mark>, now: Instant) -> MarkFound {
         let raise = |stored: Option<&[u8]>| {
-            let mut mark = stored.and_then(decode).unwrap_or_default();
+            let mut mark = match stored.and_then(decode) {
+                // The node has yet to compare it with its logs, and it may be the only evidence of a loss.
+                Some(_) if !self.has_found_one => return None,
+                stored => stored.unwrap_or_default(),
+            };
             mark.raise_to(own.as_ref()?);
             Some(serde_json::to_vec(&mark).expect("a mark is plain data"))
         };
@@ -80,6 +94,7 @@ impl Keeper {
         let copies = copies.unwrap_or_default();
         let is_behind = |store: &String| self.behind.as_ref().is_none_or(|it| it.contains(store));
         let mut found = summarise(&copies, is_behind);
+        self.has_found_one |= found.mark.is_some();
         // These may be copies from before the upgrade, which only a store that answers can rule out.
         if self.is_first_run && found.fault.is_none() {
             (found.is_current, found.mark) = (true, found.mark.or(Some(Mark::default())));
