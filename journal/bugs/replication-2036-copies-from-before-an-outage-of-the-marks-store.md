@@ -16,7 +16,7 @@ None is possible from the disks and the mark alone, for that reason. These would
 | Option | Price |
 |---|---|
 | Stop payments while no store takes the mark | One dead store becomes an outage |
-| Note a failure at once, and not after ten seconds | It only narrows the window, and a store that loses power just before the nodes would need a vouch |
+| Note a failure at once, and not after five seconds | It only narrows the window, and a store that loses power just before the nodes would need a vouch |
 | Give every follower a second again, as release 9 did | It caught this case if a member had read the payment and came back in time. It is the race that the mark replaced |
 
 A second store, a standby or a named follower closes it today.

@@ -25,7 +25,7 @@ Only the kept options were built. The others were rejected by reasoning, so they
 | How the witness hears of it | From the stores | Rejected. It has no key |
 | | **From a field of the replicas' statuses that only the witness used** | Kept. No format changes, so the rule holds before the switch to version 10 |
 | A store that was down before the stop | Judge its mark by how far the logs are past it | Rejected. An idle ledger logs little, so no number of entries stands for a time |
-| | **Each node notes on its own disk which stores have not taken the mark for ten seconds** | Kept. Every copy of the disk from that time has the note |
+| | **Each node notes on its own disk which stores have not taken the mark for five seconds** | Kept. Every copy of the disk from that time has the note |
 
 ## Wrong guesses
 We first meant the standby and a named follower to be only further waits, and never a word, because that is simpler. But a cluster that has either, and no mark, would then have needed a vouch where release 9 needed none.

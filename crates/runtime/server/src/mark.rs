@@ -23,7 +23,7 @@ use crate::object_stores::open_mark_stores;
 /// The file in the data directory that lists the stores which are behind, one on each line.
 const NOTE: &str = "stores-behind-the-mark";
 /// How long a store may fail before it counts as behind. One that loses its power just before the nodes do must not.
-const BEHIND_AFTER: Duration = Duration::from_secs(10);
+const BEHIND_AFTER: Duration = Duration::from_secs(5);
 
 /// The event loop's end of the thread.
 pub(crate) struct Marker {
@@ -189,7 +189,7 @@ mod tests {
             let (own, now) =
                 (decode(&mark(second + 2)).unwrap(), began + second * Duration::from_secs(1));
             keeper.note_who_is_behind(&[copy("slow", second), copy("stuck", 1)], &own, now);
-            let expected = BTreeSet::from_iter((second > 10).then(|| "stuck".to_owned()));
+            let expected = BTreeSet::from_iter((second > 5).then(|| "stuck".to_owned()));
             assert_eq!(stores_behind(data.path()).unwrap(), expected, "after {second} s");
         }
     }
