@@ -12,7 +12,7 @@ But a refusal must not be one bank's way to stop its own incoming payments, or t
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Which of a bank's feeds counts? | The furthest place that any has reached, at any node. It is remembered after that feed has gone | The most current of the open feeds. A replay would become that whenever the main feed reconnected |
+| Which of a bank's feeds counts? | The furthest place that any has reached, at any node. It is remembered after that feed has gone, and a node that has restarted is [reminded](../bugs/liveness-2122-a-replay-refused-holds-at-a-restarted-node.md) | The most current of the open feeds. A replay would become that whenever the main feed reconnected |
 | Whose fault is the lag? | The ledger's, if the connection has waited for its client less than half of the time | The share of time that a call was in flight. A starved API thread would have been blamed on the reader |
 | How late is too late? | A quarter of the hold's own time, and at least half a second | A fixed time. It would refuse a card's hold of a week |
 | Who refuses? | The payer's gateway, from what all nodes report ten times a second | The ledger. Lags are not deterministic, and a logged refusal costs as much as a hold |

@@ -72,19 +72,34 @@ pub(crate) struct FeedWatch {
 }
 
 impl FeedWatch {
-    /// Sends what this node's gateway has noted to every data node, and to itself.
+    /// Sends the places to every data node, and to itself.
     pub fn announce(places: Vec<(MemberId, FeedPlace)>, topology: &Topology, outbox: &mut Outbox) {
         for node in topology.nodes().filter(|&node| node != topology.witness()) {
             outbox.send(node, Message::FeedPlaces(places.clone()));
         }
     }
 
-    pub fn hear(&mut self, places: Vec<(MemberId, FeedPlace)>, now: Time) {
+    /// If a late feed is only a replay, this node tells the others how far that member has got before. One that has
+    /// restarted since would otherwise take the replay for the member's furthest feed, and refuse its holds.
+    pub fn hear(
+        &mut self,
+        places: Vec<(MemberId, FeedPlace)>,
+        topology: &Topology,
+        outbox: &mut Outbox,
+    ) {
+        let mut reminders = Vec::new();
         for (member, place) in places {
-            let furthest = self.furthest.entry(member).or_insert((place, now));
-            if place.reached >= furthest.0.reached {
-                *furthest = (place, now);
+            let furthest = self.furthest.entry(member).or_insert((place, outbox.now));
+            let (reached, is_late) = (furthest.0.reached, place.lag_ms >= LAG_MIN_MS);
+            // A reminder has no lag. So it causes no further one, and does not replace the report that it repeats.
+            if place.reached > reached || place.reached == reached && is_late {
+                *furthest = (place, outbox.now);
+            } else if is_late {
+                reminders.push((member, FeedPlace { reached, lag_ms: 0 }));
             }
+        }
+        if !reminders.is_empty() {
+            Self::announce(reminders, topology, outbox);
         }
     }
 

@@ -19,6 +19,7 @@ scripts![
     hold_for_a_late_feed_gets_retry_although_its_partitions_are_on_other_machines: SixMachines,
     slow_reader_and_silent_bank_and_operators_reader_refuse_no_hold,
     second_feed_that_replays_history_refuses_no_hold,
+    replay_refuses_no_hold_at_a_node_that_has_restarted_since_the_first_feed_was_read,
     feed_that_is_behind_gets_many_pages_in_a_call_and_the_oldest_items_first,
 ];
 
@@ -159,6 +160,21 @@ fn second_feed_that_replays_history_refuses_no_hold(world: &mut World) {
     // The first feed falls silent meanwhile, which changes nothing.
     let mut replay = Reader::at(A1);
     for _ in 0..10 {
+        replay.read_a_little(world, PROMPT);
+        begin(world, 0, &[(PAYEE, 1)], 10);
+    }
+}
+
+fn replay_refuses_no_hold_at_a_node_that_has_restarted_since_the_first_feed_was_read(
+    world: &mut World,
+) {
+    fall_behind(world);
+    Reader::at(B1).catch_up(world);
+    world.restart(A1);
+    world.await_that("the cluster is back to normal", World::is_normal);
+    world.quiesce();
+    let mut replay = Reader::at(B2);
+    for _ in 0..3 {
         replay.read_a_little(world, PROMPT);
         begin(world, 0, &[(PAYEE, 1)], 10);
     }

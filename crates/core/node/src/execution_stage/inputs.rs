@@ -162,7 +162,9 @@ impl ExecutionStage {
             Message::Response(..) => unreachable!("it has gone to the gateway"),
             Message::FeedNews(of, news) => self.gateway.news.push(GatewayNews::Feeds(of, news)),
             Message::DiskSpace(it) => self.reserve.heard(from, it, replicator.topology(), outbox),
-            Message::FeedPlaces(places) => self.feed_watch.hear(places, outbox.now),
+            Message::FeedPlaces(places) => {
+                self.feed_watch.hear(places, replicator.topology(), outbox)
+            }
             Message::History(status) => self.offloading.heard(from, status, outbox.now),
             Message::Copying(progress) => self.state_transfers.heard(from, progress, outbox.now),
             Message::SiteEvidence(site, evidence) => self.fallbacks.receive(site, evidence),
