@@ -24,13 +24,33 @@ A feed that was behind got 15,000 to 25,000 items a second on a busy node, and t
 
 ## Results
 
-These are single runs of drills with `--confirmed`, at 40,000 payments a second and with 30 million accounts, on a quiet machine with 32 cores. Both programs had the same load.
+These are single runs of drills with `--confirmed`, at 40,000 payments a second and with 30 million accounts, on a quiet machine with 32 cores. "After" includes the refusals of [2121](2121-no-hold-that-its-payee-would-see-too-late.md), and we did not run either change alone. Both programs had the same load, which retries posts first. No answer was wrong.
 
-| Drill | Cores | From a hold to the feed, p99 and worst, before | After |
+| Drill | Cores | Prompt holds expired, before and after | From a hold to the feed, p99, before and after |
 |---|---|---|---|
-| `site-loss --seconds 30` | 24 | 2.3 and 4.0 s | 0.7 and 1.8 s |
-| `rolling-disaster --cut-seconds 20 --seconds 10` | 24 | 1.2 and 1.8 s | 0.3 and 1.4 s, of which the outage is 1.3 |
+| `site-loss --seconds 30`, both programs at once | 16 each | **651,735** and 0 | 52 and 3.2 s |
+| `site-loss --seconds 30`, timed from the first attempt | 24 | 0 and 0 | 2.3 and 0.7 s |
+| `rolling-disaster --cut-seconds 20 --seconds 10` | 24 | 0 and 0 | 1.2 and 0.3 s |
+| `overload --highest 60000 --seconds 20` | 24 | After only: 0 | 0.36 s |
+| `link-cut --seconds 15` | 24 | After only: 0 | 0.28 s |
+| `retry-storm --seconds 15` | 24 | After only: 0 | 0.06 s |
+| `power-loss --seconds 20`, with an outage of 4.7 s | 32 | After only: 0 | 0.8 s |
 
-No prompt hold expired in any of the four. So on a quiet host 24 cores are not few enough to show the bug.
+On a quiet host, 24 cores are not few enough to show the bug. Sixteen cannot carry the load while the site returns: both programs answered about 34,000 a second. New holds then waited up to 54 s in the generator with the change, and 47 s without. No feed was over 3.5 s behind.
 
-With `rejoin --banks-away`, all 140 banks read 3 million holds and their expiries, about 12 million items, from three nodes in 8.2 s.
+Three earlier runs of `power-loss` had outages of 5.5 to 5.9 s. In them 9 holds expired without the change, and 125 and 418 with it. Those that we looked at had been granted in the run's first 0.3 s, and had less than a second left when service returned. The drill did not yet recognise that outage.
+
+**On nodes of one core,** with a site down, the largest bank's reader went away for 10 s of its holds' 15:
+
+| Payments a second | Before | After |
+|---|---|---|
+| 17,191 | | Under a second behind after 8 s, and 969 holds expired |
+| 20,000 | 38 s behind after 40 s, and 269,332 expired | Current after 18 s, and 32,262 expired |
+
+The holds that are granted while a bank is silent are not protected, so some expire in either case. **The aim of catching up three times as fast as the feed grows is not met on such a node,** where the scans, the API and the payments share the core. Those runs had about 2.2 and 1.5 times, helped by the refusals. We did not time the catch-up alone on larger nodes.
+
+With `rejoin --banks-away`, all 140 banks read 3 million holds and their expiries, about 12 million items, from three nodes in 8.2 s. At that rate the default of 24 million takes 66 s of the 60 allowed (calculated). Each small bank still unpacks the archive's blocks for itself, so a cache that the scans share is the next step.
+
+## What it costs
+
+The gateway checks and merges up to 16,000 items in one turn of the API's thread, which delays that node's other calls by some milliseconds (not measured). A bank's replay also uses up its 5,000 items for each tick, so its other feeds at that node may wait 30 ms.
