@@ -38,8 +38,8 @@ const CALLS_PER_ROUND: usize = 100;
 /// How long to wait for an old machine to read its disk, or for the load to catch up after a
 /// recovery.
 const TIMEOUT: Duration = Duration::from_secs(180);
-/// Full load fills this in a few seconds, and a tenth of it within `TIMEOUT`.
-const SMALL_WITNESS_MIB: u32 = 64;
+/// Full load fills this in a few seconds, and a light one within `TIMEOUT`.
+const SMALL_WITNESS_MIB: u32 = 16;
 const B_TO_WITNESS: Link = Link(Target::SiteB, Target::WITNESS);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, clap::ValueEnum)]
@@ -240,6 +240,8 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Damage> 
         } else if disaster == Disaster::FullWitness {
             let refuses = |run: &Run| run.testbed.watch.views().iter().any(|it| it.out_of_space);
             wait_for(run, "site A to fill the witness", refuses)?;
+            // The recovery restarts the witness, and the site that then serves alone must not fill it too.
+            Cluster { witness_space_mib: None, ..lab.cluster()? }.save()?;
         }
         run.wait(pause);
         run.kill(lost)?;

@@ -18,8 +18,8 @@ fn send(dir: &TestDir, request: &str, body: &Value) -> Value {
     serde_json::from_str(&answer.unwrap().1).unwrap()
 }
 
-/// Moves 1 from account 1 to account 3, and then there and back between accounts 1 and 2, under IDs of this number.
-/// Returns whether the first has settled. Otherwise the answer must be a `retry` for lack of room.
+/// Moves 1 from account 1 to account 3, and returns whether that has settled. Otherwise the answer must be a `retry`
+/// for lack of room. A batch between accounts 1 and 2 follows, only to fill the witness. The IDs begin with `number`.
 fn pay_once(dir: &TestDir, number: u64) -> bool {
     let transfer = |place: u64, [debit, credit]: [&str; 2]| {
         let id = format!("00000000-0000-0000-{number:04}-{:012}", place + 1);
@@ -92,20 +92,20 @@ fn a_witness_on_a_file_system_that_is_really_full_keeps_running_and_has_every_an
     assert!((0..20).all(|number| pay_once(&dir, number)));
 
     let mut filler = File::create(data.join("filler")).unwrap();
-    let mut fill = || io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
-    // Reads are logged too, and so use up the segments that the witness has prepared.
-    let is_refused = (0..100_000).any(|_| {
-        assert_eq!(fill().kind(), io::ErrorKind::StorageFull);
-        send(&dir, "GET /v1/accounts/3", &Value::Null)["balance"].is_null()
-            && fs::read_to_string(dir.lab().log_file("witness")).unwrap().contains("disk is full")
-    });
-    assert!(is_refused && !pay_once(&dir, 20));
-    for _ in 0..4 {
+    // Each start begins a segment, so these use up the prepared ones, and then go round the spares.
+    for _ in 0..8 {
         lab(&dir, &["kill witness"]);
-        fill();
+        let error = io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
         lab(&dir, &["start witness"]);
         until(|| ask(&dir, "status")["nodes"][6]["ready"] == true);
     }
+    // A read is logged too, and is not refused for the reserve.
+    until(|| {
+        send(&dir, "GET /v1/accounts/3", &Value::Null);
+        fs::read_to_string(dir.lab().log_file("witness")).unwrap().contains("disk is full")
+    });
+    assert!(!pay_once(&dir, 20));
 
     filler.set_len(0).unwrap();
     (20..40).for_each(|number| until(|| pay_once(&dir, number)));
