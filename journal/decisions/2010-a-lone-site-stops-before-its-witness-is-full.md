@@ -28,6 +28,9 @@ The witness's acknowledgement meant either "I have the entry" or "I have its pos
 ## Wrong guesses
 - We began every new run where the leader's log did. After a recovery from a full witness, that sent the whole outage to the witness again, and filled it at once: 4 of 4 simulated runs stopped. A run now begins at the present commit if the other site has no copy.
 - We used index 1 for "no news" of the other site, because every log reaches it. A run that began at index 1 took that for proof. The simulator's new check found it in 2 of its first 150 random runs.
+- We took the other site's last heartbeats for all that it had. A leader whose log began after those saw a gap, and stopped, although the witness had lost nothing (seed 52000016, with 500 bytes of retained log). Every commit from before the grant now counts as shared.
+- We let one replica of the other site make a run count again. A model then lost 1,797 of 1,803 transfers with a protected site and that one machine, which the manual rules out. It takes two.
+- The witness still evicted a site while its disk was in its reserve, which now stopped every payment with all machines up. The same model found that. The eviction waits for room.
 
 ## What it costs
 | | Before | Now |

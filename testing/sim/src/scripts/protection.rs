@@ -4,6 +4,7 @@
 //! protected only while it is.
 
 use replication::Site;
+use replication::simulation::PacketKind;
 use service::{Mode, Topic};
 
 use super::degraded::{cut_off_site_b, lose_site_b};
@@ -27,11 +28,14 @@ scripts![
     other_sites_return_ends_the_wait_for_a_witness_whose_disk_is_full,
     witness_whose_disk_was_full_has_every_answer,
     witness_in_its_reserve_stops_new_transfers_only_while_a_site_is_alone,
+    witness_in_its_reserve_evicts_no_site,
+    one_machine_of_the_other_site_does_not_make_a_site_protected_again,
     waiver_lets_a_lone_site_outrun_its_witness_and_discards_nothing,
     witness_finds_an_entry_damaged_that_nobody_asks_for,
     lone_site_waits_if_the_witness_has_lost_entries_that_no_log_has,
     emptied_witness_protects_a_cut_site_whose_logs_have_moved_on,
     site_is_protected_although_the_other_lost_the_witness_before_it_died,
+    site_is_protected_although_its_logs_begin_after_the_others_last_heartbeats,
     site_is_not_protected_once_the_other_has_lost_its_disks,
     site_is_not_protected_once_the_others_machines_are_replaced,
     restarted_witness_promises_no_handover_and_an_empty_one_no_protection,
@@ -160,6 +164,26 @@ fn witness_in_its_reserve_stops_new_transfers_only_while_a_site_is_alone(world: 
     world.expect_service_at(A);
 }
 
+fn witness_in_its_reserve_evicts_no_site(world: &mut World) {
+    world.report_space(W);
+    world.evict(Site::B);
+    world.report_space(W);
+    check!(world.holder().is_none(), "site B has been evicted");
+    world.expect_service_at(A);
+    world.report_space(Nodes::default());
+    world.expect("site B is evicted", |world| world.holder() == Some(Site::A));
+}
+
+fn one_machine_of_the_other_site_does_not_make_a_site_protected_again(world: &mut World) {
+    cut_off_site_b(world);
+    world.kill(B2 | B3);
+    forget_old_entries_in_site_a(world);
+    world.swap_disk(W.id(), BadDisk::Empty);
+    world.start(W);
+    world.wait(2000..=2100);
+    check!(!world.protection().is_protected, "the status says {:?}", world.protection());
+}
+
 fn waiver_lets_a_lone_site_outrun_its_witness_and_discards_nothing(world: &mut World) {
     let is_shown = |world: &World| {
         let mut status = world.node(A1.id()).expect("it runs").status();
@@ -241,6 +265,22 @@ fn site_is_protected_although_the_other_lost_the_witness_before_it_died(world: &
     world.cut(B, W);
     world.wait_about_a_second();
     lose_site_b(world);
+    world.expect_service_at(A);
+    check!(world.protection().is_protected, "the status says {:?}", world.protection());
+}
+
+/// Site B goes on storing entries while its heartbeats are late, and site A keeps no log before its checkpoints.
+fn site_is_protected_although_its_logs_begin_after_the_others_last_heartbeats(world: &mut World) {
+    let tuning = &mut world.setup.tuning;
+    (tuning.replication.retain_absent_bytes, tuning.checkpoint_after_entries) = (1, 2);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.setup.request_gap = ms(3);
+    world.wait(300..=400);
+    world.hold(|packet| packet.goes(B, A | W) && packet.kind() == Some(PacketKind::Heartbeat));
+    world.wait(90..=100);
+    world.setup.request_gap = ms(30);
+    world.kill(B);
     world.expect_service_at(A);
     check!(world.protection().is_protected, "the status says {:?}", world.protection());
 }

@@ -87,13 +87,15 @@ pub fn decide(cluster: &ClusterView, flapping: bool, heir: Option<Site>) -> Gran
     let (grant, groups) = (cluster.grant(), || cluster.topology().groups());
     let statuses = |group| cluster.data_statuses(group).map(|(_, status)| status);
     let closed = |group| statuses(group).any(|status| status.closed == grant.number);
+    // A lone site refuses new work while the witness's disk is in its reserve, so an eviction would stop payments.
+    let has_room = !cluster.is_short_of_space || cluster.tuning().witness_bytes_max == 0;
     let evidence = Evidence {
         groups: groups().count(),
         closed: groups().filter(|&group| closed(group)).count(),
         is_closing: groups().flat_map(statuses).any(|status| status.closing == grant.number),
         working: &|grant| groups().filter(|&group| would_work(cluster, group, grant)).count(),
         works_alone: &|grant| groups().all(|group| would_work_alone(cluster, group, grant)),
-        to_evict: cluster.site_to_evict(),
+        to_evict: cluster.site_to_evict().filter(|_| has_room),
         heir,
         sites: cluster.sites_by_preference(),
         flapping,

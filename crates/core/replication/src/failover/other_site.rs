@@ -2,7 +2,7 @@
 //! entries of any use.
 //!
 //! The witness stores the answer with its entries, as [`KeptEntries::shared`]. It changes the answer only on evidence,
-//! which is what a replica of that site says now, to the witness or to the leader. A heartbeat that is merely old
+//! which is what replicas of that site say now, to the witness or to the leader. A heartbeat that is merely old
 //! changes nothing, because the replica may have gone on since.
 
 use crate::cluster_view::ClusterView;
@@ -57,7 +57,8 @@ pub fn news_of(
 ) -> u64 {
     let replicas = cluster.group_config(group).site(site);
     let reaches = |status: &ReplicaStatus| kept.continues(status.durable);
-    if cluster.live_statuses(replicas, group).any(|(_, status)| reaches(status)) {
+    // A protected site may be lost together with one machine of the other.
+    if cluster.live_statuses(replicas, group).filter(|(_, status)| reaches(status)).count() >= 2 {
         return kept.after.position.index.max(NO_NEWS + 1);
     }
     let heard = |node, test: &dyn Fn(&ReplicaStatus) -> bool| {

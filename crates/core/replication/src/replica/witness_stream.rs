@@ -216,8 +216,8 @@ impl Replica {
         })
     }
 
-    /// The indexes through which one replica of the other site, and two, are known to have committed and still to
-    /// have the log.
+    /// The index through which the other site is known to have the log, and the one through which two of its replicas
+    /// have said that they have committed it. The first is higher only as an outage begins.
     fn commits_of_other_site(&self, cluster: &ClusterView) -> [u64; 2] {
         let commit_of = |node| {
             let recorded = self.storage.peer_commits.of(&self.group_config, node);
@@ -226,7 +226,19 @@ impl Replica {
         };
         let mut commits = self.group_config.ranked(self.site.other()).map(commit_of);
         commits.sort_unstable();
-        [commits[2], commits[1]]
+        let committed = self.raft.raft_log.committed;
+        [if self.is_commit_in_both_sites(cluster) { committed } else { commits[1] }, commits[1]]
+    }
+
+    /// Whether nothing has committed under the grant yet. The other site then has every commit, although its last
+    /// heartbeats may be older, unless it has lost its disks.
+    fn is_commit_in_both_sites(&self, cluster: &ClusterView) -> bool {
+        let (grant, other_site) = (cluster.grant(), self.group_config.site(self.site.other()));
+        let statuses = || other_site.iter().filter_map(|node| cluster.status(node, self.group));
+        grant.first == grant.number
+            && self.opening(cluster).is_some_and(|at| self.raft.raft_log.committed < at)
+            && !self.group_config.leaves_a_site_out(self.log_config.voters)
+            && statuses().any(|status| status.reaches_floor)
     }
 
     /// A leader that is cut off from the other site has nothing to say, because the witness may have heard it since.
