@@ -295,6 +295,12 @@ fn the_alerts_and_the_dashboard_use_metrics_that_exist_and_each_alert_links_to_t
         metrics = get(&dir, "a1", "/metrics").1;
         ["duty=", "member=", "machine=", "member_low{"].iter().all(|label| metrics.contains(label))
     });
+    // Some exist only while a site serves alone.
+    dir.succeed("lab kill b --dir .");
+    eventually(|| {
+        metrics += &get(&dir, "a1", "/metrics").1;
+        metrics.contains("\nmeridian_witness_room_bytes")
+    });
     let words = [rules, dashboard]
         .into_iter()
         .flat_map(|text| text.split(|letter: char| !letter.is_alphanumeric() && letter != '_'));

@@ -22,6 +22,7 @@ use crate::effect::Effect;
 use crate::failover::other_site::{self, Footing, NO_COPY, NO_NEWS};
 use crate::liveness::clock::Time;
 use crate::log::weight;
+use crate::log_id::LogId;
 use crate::packet::{Message, SealedAppend};
 use crate::replica_status::{KeptEntries, WitnessReport};
 use crate::sealed_entry::SealedEntry;
@@ -227,7 +228,9 @@ impl Replica {
         let mut commits = self.group_config.ranked(self.site.other()).map(commit_of);
         commits.sort_unstable();
         let committed = self.raft.raft_log.committed;
-        [if self.is_commit_in_both_sites(cluster) { committed } else { commits[1] }, commits[1]]
+        // Replicas that have come back empty are at the origin, and are not waited for.
+        let said = if commits[1] > LogId::ORIGIN.index { commits[1] } else { NO_COPY };
+        [if self.is_commit_in_both_sites(cluster) { committed } else { said }, said]
     }
 
     /// Whether nothing has committed under the grant yet. The other site then has every commit, although its last
