@@ -127,6 +127,49 @@ fn open_holds_are_listed_once_for_each_side_although_a_site_is_lost_between_the_
     assert_eq!(sorted(&first["holds"]), Vec::from_iter(paid));
 }
 
+/// So many holds are listed on a scanning thread, and the payments keep the replicas in the middle of epochs.
+#[test]
+fn a_large_members_holds_are_listed_whole_while_payments_go_on() {
+    const HOLDS: u64 = 3_000;
+    let dir = lab();
+    dir.succeed(&format!(
+        "accounts set-limit 12 --limit 1000000 --id {} --cluster lab.json",
+        id(0xffff)
+    ));
+    let send = |numbers: std::ops::Range<u64>, hold: Option<u32>| {
+        let row = |number| json!({ "id": id(number), "debit": "12", "credit": "34", "amount": "1", "hold_seconds": hold });
+        let batch = json!({ "transfers": Vec::from_iter(numbers.map(row)) });
+        dir.ask(member(7), "POST /v1/transfers/batch", batch).1
+    };
+    for first in (1..HOLDS).step_by(1_000) {
+        let is_held = |it: &Value| it["outcome"] == "held";
+        until(|| {
+            send(first..first + 1_000, Some(3_600))["results"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .all(is_held)
+        });
+    }
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            for _ in 0..40 {
+                let (mut listed, mut after) = (0, Some(String::new()));
+                while let Some(cursor) = after {
+                    let page =
+                        dir.get(7, &format!("/v1/members/7/holds?limit=1000&after={cursor}"));
+                    listed += page["holds"].as_array().unwrap().len() as u64;
+                    after = page["next"].as_str().map(Into::into);
+                }
+                assert_eq!(listed, HOLDS);
+            }
+        });
+        for first in (100_000..).step_by(100).take_while(|_| !reader.is_finished()) {
+            send(first..first + 100, None);
+        }
+    });
+}
+
 #[test]
 fn postings_and_declines_are_found_by_a_prefix_of_their_reference_or_an_end_to_end_id() {
     let dir = lab();

@@ -114,6 +114,9 @@ fn under_the_two_person_rule_one_operator_cannot_close_the_ledger() {
     dir.refuse(MOVE, "a second operator must ask for the same move");
     assert_eq!(close(&dir, ledger, 1, false), (409, json!("second_operator_required")));
     dir.succeed(&format!("balance 1 {NEAR}"));
+    let policy =
+        https(&dir.cluster(), Caller::Operator, "b3", "GET /v1/policy", &Value::Null).unwrap().1;
+    assert_eq!(policy["closure"], Value::Null, "the audit log would tell of a reopening");
 
     for file in ["second.pem", "second.key"] {
         let [near, far] = ["operator", "standby/operator"].map(|it| dir.path().join(it).join(file));

@@ -361,6 +361,8 @@ impl Policy {
             self.evict_over_ms = Some(Versioned { set, value });
         }
         self.merge_standby(give_up_standby.map(|id| Standby::given_up(id, stamp)));
+        // Reopening a ledger that was never closed changes nothing, and must not enter the audit log.
+        let closure = closure.filter(|it| self.closure_of(it.ledger) != *it);
         self.merge_closure(closure.map(|value| Versioned { set: stamp, value }));
     }
 

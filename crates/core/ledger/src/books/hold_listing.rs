@@ -11,7 +11,7 @@ use std::fmt;
 use model::{AccountId, Epoch, HoldSide, MemberId, OpenHold, PartitionId, TransferId};
 use serde::{Deserialize, Serialize};
 
-use crate::Partition;
+use crate::Books;
 use crate::books::holds::PayersHolds;
 use crate::books::incoming::Incoming;
 use crate::books::work;
@@ -77,14 +77,19 @@ impl fmt::Debug for Rows {
     }
 }
 
-impl Partition {
-    /// `after` is only repeated in the result.
-    pub fn plan_holds(&self, request: HoldsRequest, after: Option<Epoch>) -> HoldsScan {
+impl Books {
+    /// `partition` and `after` are only repeated in the result.
+    pub fn plan_holds(
+        &self,
+        partition: PartitionId,
+        request: HoldsRequest,
+        after: Option<Epoch>,
+    ) -> HoldsScan {
         let rows = match request.side {
-            HoldSide::Payer => Rows::Payers(self.books.holds_paid_by(request.member)),
-            HoldSide::Payee => Rows::Payees(self.books.holds_paid_to(request.member)),
+            HoldSide::Payer => Rows::Payers(self.holds_paid_by(request.member)),
+            HoldSide::Payee => Rows::Payees(self.holds_paid_to(request.member)),
         };
-        HoldsScan { request, partition: self.id(), after, rows }
+        HoldsScan { request, partition, after, rows }
     }
 }
 
@@ -127,8 +132,8 @@ mod tests {
     use model::{Amount, Balance, Opening, PaymentStep, Timestamp, Transfer};
 
     use super::*;
-    use crate::Placement;
     use crate::books::work::VISITS;
+    use crate::{Partition, Placement};
 
     const ACCOUNTS: u64 = 20_000;
 
@@ -190,7 +195,7 @@ mod tests {
         {
             let (mut request, mut listed) = (request(member, side), Vec::new());
             for replica in replicas.iter().cycle() {
-                let page = replica.plan_holds(request, None).run().page;
+                let page = replica.plan_holds(PartitionId(0), request, None).run().page;
                 assert!(page.holds.len() <= 1_000);
                 listed.extend(page.holds.iter().map(|it| (it.transfer, it.account, it.amount)));
                 let Some(next) = page.next else { break };
@@ -217,7 +222,10 @@ mod tests {
             let request = request(3, side);
             let open = own(request, (0..150_000).filter(|it| it % 3 != 0));
             VISITS.set(0);
-            assert_eq!(partition.plan_holds(request, None).run().page.holds.len(), open.len());
+            assert_eq!(
+                partition.plan_holds(PartitionId(0), request, None).run().page.holds.len(),
+                open.len()
+            );
             assert_eq!(VISITS.get(), open.len());
         }
     }
@@ -226,9 +234,9 @@ mod tests {
     fn planning_a_large_members_page_visits_no_row_and_later_changes_do_not_reach_it() {
         for side in [HoldSide::Payer, HoldSide::Payee] {
             let (mut partition, request) = (holding(0..20_000), request(1, side));
-            let expected = partition.plan_holds(request, None).run().page;
+            let expected = partition.plan_holds(PartitionId(0), request, None).run().page;
             VISITS.set(0);
-            let scan = partition.plan_holds(request, None);
+            let scan = partition.plan_holds(PartitionId(0), request, None);
             assert_eq!((VISITS.get(), scan.is_short()), (0, false));
             for it in (0..20_000).map(transfer) {
                 partition.books.release_hold((Timestamp(9), it.id)).unwrap();
