@@ -62,7 +62,8 @@ impl ExpiredHold {
     /// Whether its time ran out in this outage: its payee could not answer before it, and not in time after it.
     pub fn ran_out_in(&self, outage: &Range<Duration>) -> bool {
         let could_be_seen = if self.shown <= outage.start {
-            self.shown
+            // A feed that was late before the outage is not excused by it.
+            self.shown.min(self.life.start + GRACE)
         } else if self.life.start + GRACE > outage.start && self.life.start < outage.end {
             outage.end
         } else {
@@ -104,6 +105,7 @@ mod tests {
         assert!(!is_excused(19.0, 19.1, 4.0, 20.0..27.0), "two seconds were left for the post");
         assert!(!is_excused(16.0, 16.1, 1.0, 20.0..27.0), "the post was due long before");
         assert!(!is_excused(15.0, 27.1, 1.0, 20.0..27.0), "the feed was late before the outage");
+        assert!(!is_excused(0.0, 8.0, 4.0, 9.0..9.1), "a late feed was followed by a short pause");
         assert!(!is_excused(28.0, 40.0, 1.0, 20.0..27.0), "it was granted afterwards");
     }
 }
