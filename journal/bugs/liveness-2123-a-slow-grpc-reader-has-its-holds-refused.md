@@ -10,4 +10,4 @@
 
 **To try.** Count a new stream as slow until it has also taken more bytes than a buffer hides. That delays the protection of a feed that has just reconnected, so measure `drill site-loss --confirmed` on 16 cores again.
 
-**Test.** `testing/known_issues/a_slow_grpc_reader_has_its_holds_refused.py`, which is expected to fail.
+**Test.** None yet. It showed in two of four streams on a busy machine, where the buffer fills slowly. A shorter script, whose reader took one page and stopped, did not show it in two runs.
