@@ -648,10 +648,13 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-2078](bugs/clients-2078-release-9s-settled-messages-become-unreadable.md) | Messages that release 9 settled become unreadable | Fixed |
 | [clients-2079](bugs/clients-2079-an-unknown-type-counts-as-a-payment.md) | A receipt for a recall settles the payment if its type is spelt otherwise | Fixed |
 | [clients-2080](bugs/clients-2080-silent-relays-make-a-right-acceptance-wrong.md) | Silent relays turn a right acceptance into `wrong_original` | Fixed |
+| [clients-2081](bugs/clients-2081-a-foreign-member-id-picks-the-payee.md) | Another clearing system's member ID picks the payee | Open |
+| [clients-2082](bugs/clients-2082-a-proprietary-reason-becomes-an-iso-code.md) | A proprietary reason reaches the payer as an ISO code | Open |
 | [clients-2092](bugs/clients-2092-a-slow-relay-voids-a-payment.md) | A gateway voids good payments when a relay is slow or away | Fixed |
 | [clients-2093](bugs/clients-2093-an-inbox-voids-a-hold-from-the-api.md) | Reading an ISO 20022 inbox voids holds that were made through the API | Fixed |
 | [clients-2094](bugs/clients-2094-statements-lose-their-references.md) | Statements silently lose their references under load | Fixed |
 | [clients-2095](bugs/clients-2095-a-recall-is-dropped-for-good.md) | A recall that got 202 is dropped for good | Fixed |
+| [clients-2162](bugs/clients-2162-what-the-gateway-and-the-relays-still-misjudge.md) | What the ISO 20022 gateway and the relays can still misjudge | Open |
 | [clients-2210](bugs/clients-2210-the-end-of-a-stopped-batch-overtakes-its-start.md) | The end of a stopped ordered batch can overtake its start | Fixed |
 | [clients-2211](bugs/clients-2211-a-split-amount-becomes-a-small-hold.md) | `batch` reads the amount 2,500 as a hold of 2 for 500 seconds | Fixed |
 | [clients-2212](bugs/clients-2212-a-mainframe-file-pays-nothing.md) | `batch` pays nothing of a file with a mainframe's line ends, and exits with 0 | Fixed |
@@ -824,6 +827,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-2096](bugs/liveness-2096-recalls-never-come-over-a-long-or-thin-line.md) | Recalls never come over a long or a thin line | Fixed |
 | [liveness-2120](bugs/liveness-2120-a-feed-that-fell-behind-stayed-behind.md) | A large bank's feed that fell behind stayed behind, and its holds expired | Fixed |
 | [liveness-2121](bugs/liveness-2121-drills-passed-while-prompt-holds-expired.md) | Drills passed while prompt holds expired | Fixed |
+| [liveness-2122](bugs/liveness-2122-a-replay-refused-holds-at-a-restarted-node.md) | A replay of history refused a bank's holds at a node that had restarted | Fixed |
 | [liveness-2158](bugs/liveness-2158-listing-holds-stalls-every-bank.md) | Listing many holds takes healthy nodes out of service | Fixed |
 | [liveness-2159](bugs/liveness-2159-an-overload-sends-a-lone-sites-leaders-round.md) | An overload sends a lone site's leaders round and round | Narrowed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
@@ -1103,6 +1107,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-2030](bugs/replication-2030-an-emptied-heir-let-the-former-holder-go-on.md) | the former holder went on without what its heir had acknowledged | Fixed |
 | [replication-2032](bugs/replication-2032-rolled-back-disks-paid-twice.md) | rolled-back disks paid twice, past each defence | Partly fixed |
 | [replication-2034](bugs/replication-2034-a-named-follower-could-never-end-the-wait.md) | a named follower could never end the wait | Fixed |
+| [replication-2036](bugs/replication-2036-copies-from-before-an-outage-of-the-marks-store.md) | copies from just before an outage of the mark's store pass for the newest | Open |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -1223,6 +1228,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-2106](bugs/security-2106-a-relay-serves-a-revoked-key.md) | A relay serves a key after its revocation has succeeded | Fixed |
 | [security-2110](bugs/security-2110-a-relay-believes-a-ledger-that-has-moved.md) | A relay believes a ledger that has moved | Fixed |
 | [security-2154](bugs/security-2154-one-request-closes-or-reopens-the-ledger.md) | One request closes the ledger for good, or reopens one that has moved | Fixed |
+| [security-2161](bugs/security-2161-a-recovery-loses-a-revocation.md) | A recovery loses a confirmed revocation | Open |
 | [security-2223](bugs/security-2223-some-refused-acts-are-not-audited.md) | Some refused acts of an operator are missing from the audit log | Open |
 | [security-2224](bugs/security-2224-a-machine-is-added-without-an-audit-entry.md) | A machine can be added without an audit entry | Open |
 | [security-2229](bugs/security-2229-a-seal-shows-another-members-balance.md) | A seal can tell one member another's balance | Open |
