@@ -828,6 +828,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-2120](bugs/liveness-2120-a-feed-that-fell-behind-stayed-behind.md) | A large bank's feed that fell behind stayed behind, and its holds expired | Fixed |
 | [liveness-2121](bugs/liveness-2121-drills-passed-while-prompt-holds-expired.md) | Drills passed while prompt holds expired | Fixed |
 | [liveness-2122](bugs/liveness-2122-a-replay-refused-holds-at-a-restarted-node.md) | A replay of history refused a bank's holds at a node that had restarted | Fixed |
+| [liveness-2123](bugs/liveness-2123-a-slow-grpc-reader-has-its-holds-refused.md) | A slow reader with a stock gRPC library has its incoming holds refused for some seconds | Open |
 | [liveness-2158](bugs/liveness-2158-listing-holds-stalls-every-bank.md) | Listing many holds takes healthy nodes out of service | Fixed |
 | [liveness-2159](bugs/liveness-2159-an-overload-sends-a-lone-sites-leaders-round.md) | An overload sends a lone site's leaders round and round | Narrowed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
