@@ -1,6 +1,6 @@
 # operations-47: A recovery saw no risk, although a survivor's machine had run on with another copy of its disk
 
-**Status:** Fixed, unless nothing that survives has any later news.
+**Status:** Fixed, unless nothing that survives has any later news. [The mark](../decisions/2031-a-mark-outside-the-disks.md) now has such news.
 
 **Found by:** A random run of the simulator.
 
@@ -18,7 +18,7 @@ If no survivor has any later news, the disks are those of a ledger that has simp
 
 ## Tests
 `a_disk_counts_as_lost_if_a_data_node_knows_of_a_later_start_of_its_machine` failed without the fix. Both seeds passed with the fix alone added to that commit. It was not run on real processes.
-`a_recovery_notices_that_every_disk_is_an_earlier_copy` is the rest, and is expected to fail. Its recovery reads the very files that one made before the lost transfer would have read, and that one loses nothing. The command could pass it only by calling every recovery a loss of any age.
+`a_recovery_notices_that_every_disk_is_an_earlier_copy` is the rest, and passes since there is a mark. Without one, its recovery reads the very files that one made before the lost transfer would have read, and that one loses nothing. The command could pass it only by calling every recovery a loss of any age.
 
 ## Cost
 A disk counts as lost even if the later process acknowledged nothing, as when the machine was started once without its volume. The command may then name a risk where there is none. A recovery's plan has each survivor's claims.

@@ -361,6 +361,20 @@ fn shell(dir: &TestDir, script: &str) {
     assert!(status.unwrap().success());
 }
 
+#[test]
+fn a_recovery_notices_that_every_disk_is_an_earlier_copy() {
+    let dir = three_banks();
+    yes(&dir, "verify --wait 60");
+    lab(&dir, &["pause all", "kill all"]);
+    shell(&dir, "cp -a nodes earlier");
+    lab(&dir, &["up"]);
+    yes(&dir, "transfer --debit 1 --credit 2 --amount 5");
+    lab(&dir, &["kill all"]);
+    shell(&dir, "rm -r nodes; mv earlier nodes");
+    let verdict = yes(&dir, "recover --dry-run")["verdict"].to_string();
+    assert!(verdict.contains("LOST"), "the recovery hides the loss");
+}
+
 mod known_issues {
     use super::*;
 
@@ -398,20 +412,5 @@ mod known_issues {
         let stopped = "--stopped a1,a2,a3,b1,b2,b3,witness";
         let restore = format!("restore --from backups --succeeds lab.json {stopped} {ELSEWHERE}");
         assert!(dir.spawn(&restore).finish().0 != Some(0), "the older backup was restored unasked");
-    }
-
-    #[test]
-    #[should_panic(expected = "the recovery hides the loss")]
-    fn a_recovery_notices_that_every_disk_is_an_earlier_copy() {
-        let dir = three_banks();
-        yes(&dir, "verify --wait 60");
-        lab(&dir, &["pause all", "kill all"]);
-        shell(&dir, "cp -a nodes earlier");
-        lab(&dir, &["up"]);
-        yes(&dir, "transfer --debit 1 --credit 2 --amount 5");
-        lab(&dir, &["kill all"]);
-        shell(&dir, "rm -r nodes; mv earlier nodes");
-        let verdict = yes(&dir, "recover --dry-run")["verdict"].to_string();
-        assert!(verdict.contains("LOST"), "the recovery hides the loss");
     }
 }

@@ -54,6 +54,7 @@ struct Keeper {
     note: PathBuf,
     /// What the note says. It is `None` if there is no note, or it cannot be read.
     behind: Option<BTreeSet<String>>,
+    is_note_unreadable: bool,
     /// Whether the disk is from a release that kept no mark, and this is its first start since. No store can have a
     /// mark then, and waiting for one would make every upgrade that stops all the nodes need a vouch.
     is_first_run: bool,
@@ -66,15 +67,14 @@ struct Keeper {
 impl Keeper {
     fn new(stores: Option<Stores>, ledger: Uuid, data: &Path, has_data: bool) -> Self {
         let (note, behind) = (data.join(NOTE), stores_behind(data));
-        let is_first_run =
-            has_data && behind.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound);
-        let behind = behind.ok();
+        let has_no_note = behind.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound);
         Self {
             stores,
             ledger,
             note,
-            behind,
-            is_first_run,
+            is_note_unreadable: behind.is_err() && !has_no_note,
+            behind: behind.ok(),
+            is_first_run: has_data && has_no_note,
             has_found_one: false,
             owed: BTreeMap::new(),
         }
@@ -92,7 +92,10 @@ impl Keeper {
         };
         let copies = self.stores.as_ref().map(|stores| stores.raise_mark(self.ledger, raise));
         let copies = copies.unwrap_or_default();
-        let is_behind = |store: &String| self.behind.as_ref().is_none_or(|it| it.contains(store));
+        // An empty disk has no note. Its site must still be able to give the word, or it could never be refilled.
+        let is_behind = |store: &String| {
+            self.behind.as_ref().map_or(self.is_note_unreadable, |it| it.contains(store))
+        };
         let mut found = summarise(&copies, is_behind);
         self.has_found_one |= found.mark.is_some();
         // These may be copies from before the upgrade, which only a store that answers can rule out.
