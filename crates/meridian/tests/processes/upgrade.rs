@@ -9,6 +9,8 @@ use crate::harness::{TestDir, https, member, until};
 use crate::maintenance::{greet_as_release, status_at};
 
 const NEWEST: u8 = Rules::NEWEST.get();
+/// An older ledger switches to these by itself. Any later switch waits for `meridian upgrade`.
+const OLDEST_SERVED: u8 = Rules::OLDEST_SERVED.get();
 
 /// A funding and a transfer both have this ID in that ledger.
 pub const SHARED_ID: &str = "0c0ffee0-0000-4000-8000-000000000001";
@@ -39,26 +41,29 @@ fn audited_switches(dir: &TestDir) -> Vec<Value> {
 #[test]
 fn a_migrated_ledger_switches_by_itself_once_and_the_switch_outlives_an_empty_disk() {
     let dir = ledger_that_had_the_first_rules();
-    assert_eq!(rules_at(&dir, "a1"), NEWEST);
+    assert_eq!(rules_at(&dir, "a1"), OLDEST_SERVED);
     let ask = |caller, rules: u8| {
         let body = json!({ "rules": rules });
         https(&dir.cluster(), caller, "a1", "POST /v1/upgrade", &body).unwrap().0
     };
     assert_eq!([ask(member(1), NEWEST), ask(Caller::Operator, NEWEST + 1)], [403, 409]);
-    assert!(!switches(&dir));
+    dir.succeed("lab up --dir .");
+    assert_eq!(audited_switches(&dir), [json!(["meridian", OLDEST_SERVED])]);
+    assert!(switches(&dir) && !switches(&dir));
 
     dir.succeed("lab wipe b2 --dir .");
     dir.succeed("lab up --dir .");
     assert_eq!(rules_at(&dir, "b2"), NEWEST);
     assert_eq!(dir.succeed("status --cluster lab.json")["rules"], NEWEST);
-    assert_eq!(audited_switches(&dir), [json!(["meridian", NEWEST])]);
+    let both = [json!(["meridian", OLDEST_SERVED]), json!(["operator", NEWEST])];
+    assert_eq!(audited_switches(&dir), both);
     dir.succeed("verify --cluster lab.json");
 }
 
 #[test]
 fn a_peer_that_knows_only_the_first_rules_is_refused() {
     let dir = ledger_that_had_the_first_rules();
-    assert_eq!(rules_at(&dir, "b3"), NEWEST);
+    assert_eq!(rules_at(&dir, "b3"), OLDEST_SERVED);
     dir.succeed("lab stop a1 --dir .");
     assert!(!greet_as_release(&dir, "older", |ours| [ours; 3], Rules::V1));
     let expected = "a1 to run a release that fits: its release older knows rules up to 1";
@@ -69,8 +74,8 @@ fn a_peer_that_knows_only_the_first_rules_is_refused() {
 fn a_ledger_that_is_restored_from_the_first_rules_switches_by_itself() {
     let dir = thaw("d1827beb/backups.tar.xz");
     dir.succeed("lab restore --from backups --dir .");
-    assert_eq!(rules_at(&dir, "b1"), NEWEST);
-    assert_eq!(audited_switches(&dir), [json!(["meridian", NEWEST])]);
+    assert_eq!(rules_at(&dir, "b1"), OLDEST_SERVED);
+    assert_eq!(audited_switches(&dir), [json!(["meridian", OLDEST_SERVED])]);
 }
 
 #[test]
@@ -98,6 +103,6 @@ fn a_new_ledger_has_the_newest_rules() {
 #[test]
 fn the_version_names_the_commit_and_the_formats() {
     let version = TestDir::new().succeed("--version");
-    assert_eq!([&version["data_format"], &version["newest_rules"]], [store::FORMAT, NEWEST]);
+    assert_eq!([&version["data_format"], &version["newest_rules"]], [store::NEWEST_FORMAT, NEWEST]);
     assert!(version["commit"].as_str().is_some_and(|commit| !commit.is_empty()));
 }
