@@ -172,7 +172,9 @@ fn a_check_is_reported_although_a_later_backup_ends_while_it_runs() {
 fn a_backup_that_ends_after_a_later_one_leaves_the_record_of_that() {
     let dir = TestDir::with_lab();
     backup::host_records::record_backup(&dir.cluster(), ledger::Epoch(1 << 40)).unwrap();
-    dir.succeed("backup take --to backups --cluster lab.json");
+    // This record is there before the cut, so the command also takes it for a sign that the ledger has gone back.
+    let (status, report) = dir.spawn("backup take --to backups --cluster lab.json").finish();
+    assert_eq!(status, Some(1), "{report}");
     assert_eq!(dir.succeed("backup check backups --cluster lab.json")["later_backup_taken"], true);
 }
 
