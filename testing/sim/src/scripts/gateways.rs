@@ -43,11 +43,14 @@ fn flood_of_replays_does_not_take_one_whole_poll(world: &mut World) {
     let first = world.reply_to(A1, transfer.clone());
     world.require("it is decided", matches!(first, Reply::Decided { .. }));
     world.run(ms(20));
+    // A delayed batch reaches the gateway together with the next ones, and several polls would then look like one.
+    world.setup.handover = us(0);
     let calls = [(); 200].map(|()| world.call(A1.id(), Caller::Operator, transfer.clone()));
     let answered = |world: &World| calls.iter().filter(|&&it| world.is_answered(it)).count();
-    for _ in 0..10_000 {
+    // Polls follow each other by a microsecond, so a step of that length would see two, and a stray packet adds a third.
+    for _ in 0..20_000 {
         let before = answered(world);
-        world.run(us(1));
+        world.run(us(1) / 2);
         let at_once = answered(world) - before;
         check!(at_once <= 80, "{at_once} replays were answered at once");
     }
