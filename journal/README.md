@@ -831,6 +831,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-2123](bugs/liveness-2123-a-slow-grpc-reader-has-its-holds-refused.md) | A slow reader with a stock gRPC library has its incoming holds refused for some seconds | Open |
 | [liveness-2158](bugs/liveness-2158-listing-holds-stalls-every-bank.md) | Listing many holds takes healthy nodes out of service | Fixed |
 | [liveness-2159](bugs/liveness-2159-an-overload-sends-a-lone-sites-leaders-round.md) | An overload sends a lone site's leaders round and round | Narrowed |
+| [liveness-2163](bugs/liveness-2163-a-split-vote-after-an-eviction.md) | A split vote after an eviction makes the pause too long | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |

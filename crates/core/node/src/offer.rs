@@ -3,7 +3,7 @@
 //! A transfer is logged only if its caller owns the account and its ID is unused. Only execution can see
 //! either, and asking it first would cost each call two more hops between threads, and a post four. So
 //! execution makes the checks, and logs the command at once if they all pass. It decides nothing else. In any
-//! other case it responds with [`Response::OfferDeclined`](crate::Response::OfferDeclined), and the gateway takes
+//! other case it responds with [`Response::OfferDeclined`], and the gateway takes
 //! the call through its ordinary steps.
 //!
 //! Invariant: an offer yields only a command that those steps would have logged, given the same replicas' answers.
