@@ -978,6 +978,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-2151](bugs/operations-2151-recover-revives-a-moved-ledger.md) | A recovery revives a ledger that has moved | Fixed |
 | [operations-2152](bugs/operations-2152-a-moved-ledger-confirms-backups-and-revocations.md) | A ledger that has moved confirms backups and revocations | Fixed |
 | [operations-2153](bugs/operations-2153-a-moved-ledger-moves-again.md) | A ledger that has moved takes a new standby, and moves again | Fixed |
+| [operations-2164](bugs/operations-2164-a-recovery-refuses-the-standby-that-still-follows.md) | A recovery refuses the standby that still follows the ledger | Open |
+| [operations-2165](bugs/operations-2165-another-directory-hid-a-failed-check-and-a-loss.md) | Another directory of backups hid a failed check, and a loss | Fixed |
 | [operations-2180](bugs/operations-2180-a-repeated-promotion-ignored-a-ledger-that-served.md) | A repeated promotion ignored an old ledger that served again | Fixed |
 | [operations-2181](bugs/operations-2181-a-recovery-took-an-earlier-standby.md) | A recovery took an earlier standby for the present one | Fixed |
 | [operations-2182](bugs/operations-2182-a-promoted-rehearsal-passed-for-the-real-ledger.md) | A promoted rehearsal passed for the real ledger | Fixed |

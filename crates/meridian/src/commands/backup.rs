@@ -271,15 +271,18 @@ fn fill(
     Ok(Report::new(&json!({ "backup": number, "gaps": json }), text).answer(is_whole))
 }
 
-/// The alert is about the newest backup of the running ledger, so no other's verdict may raise or end it.
+/// The alert is about the newest backup of the running ledger, so no other's verdict may end it.
+///
+/// A failure is reported unless this host has taken a later backup. Another host's backup does not count there,
+/// because it may have gone to another directory, and this directory would then have no sound backup.
 fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>) -> Result<Report> {
     let cluster = file.and_then(|it| Cluster::load(it).ok());
     let cluster = cluster.map(|it| it.acting_as(which.acting_as.unwrap_or_default()));
     // A check can take longer than the time between two backups, so what is newest is settled now.
-    let latest = cluster.as_ref().map(LatestBackup::of).transpose()?.unwrap_or_default();
+    let latest_here = cluster.as_ref().map(LatestBackup::of).transpose()?.unwrap_or_default();
     // If no node answers, none will hear the verdict either.
     let policy = cluster.as_ref().map(|it| Answers::gather(it, None)?.merged(it));
-    let latest = latest.or_that_of(&policy.and_then(Result::ok).unwrap_or_default());
+    let latest = latest_here.or_that_of(&policy.and_then(Result::ok).unwrap_or_default());
     let (newest, mut is_outdated) = (directory.choose(None)?, false);
     let report = which.if_sound(directory, file, |checked, _| {
         let (mut json, mut text) = describe(&checked);
@@ -298,7 +301,7 @@ fn check(directory: &BackupDirectory, which: &BackupChoice, file: Option<&Path>)
         if !report.is_yes()
             && let Ok(trust) = which.trust(directory, newest, file)
             && let Some((manifest, cut)) = directory.date(newest, &trust)
-            && latest.is_later_than(&manifest, cut)
+            && latest_here.is_later_than(&manifest, cut)
         {
             return Ok(report);
         }
