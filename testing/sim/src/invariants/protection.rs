@@ -72,11 +72,13 @@ impl World<'_> {
         );
     }
 
-    /// Whether the witness has had one machine and one intact disk throughout.
+    /// Whether the witness has had one machine and one intact disk throughout. A clone is a second machine, which
+    /// lacks whatever the original stores.
     pub(super) fn has_witness_kept_its_disk(&self) -> bool {
         let machine = self.machine(W.id());
         machine.swapped_out.is_empty()
             && machine.since() <= Some(0)
+            && !self.duplicated.has(W.id())
             && !self.invariants.protection.has_rotted
     }
 
