@@ -34,6 +34,11 @@ pub fn lab_with_examples() -> (TestDir, Document) {
         let mut status = 0;
         until(|| {
             status = document.send(&operator, &example).status;
+            // The document says that a request for a cut may be lost, and there is no snapshot without a cut.
+            if status == 503 && example.path.starts_with("/v1/backup/partitions/") {
+                let cut = document.examples().into_iter().find(|it| it.path == "/v1/backup/cuts");
+                document.send(&operator, &cut.expect("the document has that operation"));
+            }
             status != 503
         });
         let is_for_the_standby = example.path.starts_with("/v1/standby/");
