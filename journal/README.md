@@ -1335,6 +1335,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [storage-2235](bugs/storage-2235-neighbouring-damaged-blocks-are-never-repaired.md) | Damaged blocks that are neighbours are never repaired | Open |
 | [promises-1632](bugs/promises-1632-the-checker-demanded-partial-totals-after-any-migration.md) | The Go checker demanded partial totals after any migration | Fixed |
 | [promises-2166](bugs/promises-2166-a-check-missed-that-the-witness-was-cloned.md) | A check missed that the witness had been cloned | Fixed |
+| [promises-2167](bugs/promises-2167-a-test-waited-for-a-cut-that-it-asked-for-once.md) | A test waited for a cut that it had asked for only once | Partly fixed |
 | [promises-2191](bugs/promises-2191-a-recovery-paid-a-return-that-was-refused-for-good.md) | A recovery paid a return that was refused for good | Fixed |
 | [recovery-2009](bugs/recovery-2009-a-recovery-holds-all-the-witnesss-entries-in-memory.md) | A recovery holds all the witness's entries in memory | Open |
 
