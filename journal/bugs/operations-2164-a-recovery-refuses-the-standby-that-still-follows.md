@@ -1,6 +1,6 @@
 # operations-2164: A recovery refuses the standby that still follows the ledger
 
-**Status:** Open. The fix of operations-2181 brought it in.
+**Status:** Fixed. The fix of operations-2181 had brought it in.
 
 **Found by:** A model acting as a tester, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Standby::cut_of` in `commands/recover/standby.rs` refuses by IDs alone, and the admin host's file names the replacement at once.
 
-**What to try.** Take the earlier standby's cut if it is of this ledger and ahead, and ask separately for the operator's word on the later one. Promoting the old standby instead was not tried.
+**Fix.** `--standby` may name an earlier standby if `--without-standby` gives up the latest, and both refusals advise that. An earlier standby's file alone is still no word on the later one. The script that showed the bug keeps the payment once it follows the new advice.
 
-**Test.** `testing/known_issues/a_recovery_refuses_the_only_standby_that_follows.py` is expected to fail.
+**Test.** `a_recovery_heeds_neither_an_earlier_standby_nor_a_standbys_revocations_nor_a_rotten_machine`.

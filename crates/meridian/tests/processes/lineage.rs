@@ -149,7 +149,13 @@ fn a_recovery_heeds_neither_an_earlier_standby_nor_a_standbys_revocations_nor_a_
 
     // The same change mends it.
     damage("a2");
-    assert_eq!(dir.succeed(&recover)["from_standby"], true);
+
+    // A replacement whose files have been written, and that has never run, does not make this standby useless.
+    let despite_the_latest = format!("{recover} --without-standby");
+    dir.refuse(&despite_the_latest, "leave one out");
+    dir.succeed(&format!("standby init --of lab.json {ELSEWHERE}"));
+    dir.refuse(&recover, "keep this --standby and add --without-standby");
+    assert_eq!(dir.succeed(&despite_the_latest)["from_standby"], true);
     assert!(was_settled(&dir, 1));
 }
 

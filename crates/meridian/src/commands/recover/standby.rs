@@ -12,8 +12,8 @@ use uuid::Uuid;
 use crate::commands::standby::{Access, time_text};
 use crate::report::remark;
 
-const UNUSABLE: &str =
-    "cannot use the standby (--without-standby goes on without it, and loses what only it has)";
+const UNUSABLE: &str = "cannot use the standby (--without-standby goes on without it, and loses what only it has. If it was to replace \
+     an earlier standby, that one may still have followed the ledger, so give its file with --standby as well)";
 
 type Perform<'a> = &'a (dyn Fn(&str, &Step) -> Result<Found> + Sync);
 
@@ -41,15 +41,28 @@ impl<'a> Standby<'a> {
         Ok(Self { access, perform, machines: None, exporter: None })
     }
 
-    /// `latest` is the standby that follows this ledger now, if it has one. An earlier standby's file must not pass
-    /// for the operator's word on that one, which may have transfers that nobody else has.
-    pub fn cut_of(&mut self, ledger: Uuid, latest: Option<Uuid>) -> Result<Option<StandbyCut>> {
+    /// `latest` is the last standby that was set up for this ledger, and `gives_up_latest` is the operator's word that
+    /// it is of no use.
+    ///
+    /// Either standby may have transfers that nobody else has, because the earlier one follows the ledger until the
+    /// later one first calls. So an earlier standby's cut can be used, but its file is no word on the later one.
+    pub fn cut_of(
+        &mut self,
+        ledger: Uuid,
+        latest: Option<Uuid>,
+        gives_up_latest: bool,
+    ) -> Result<Option<StandbyCut>> {
         let given = self.access.cluster.id;
-        if let Some(latest) = latest.filter(|&latest| latest > given) {
-            bail!(
-                "that is the earlier standby {given}, and ledger {ledger} is followed by the standby {latest}. Give \
-                 that one's cluster file, or --without-standby if it is lost"
-            );
+        match (latest.filter(|&latest| latest > given), gives_up_latest) {
+            (Some(latest), false) => bail!(
+                "that is the earlier standby {given}, and the standby {latest} has been set up for ledger {ledger} \
+                 since. Give that one's cluster file. If it is lost or has never followed the ledger, keep this \
+                 --standby and add --without-standby"
+            ),
+            (None, true) => bail!(
+                "--without-standby gives up the ledger's latest standby, and --standby names that one; leave one out"
+            ),
+            _ => {}
         }
         if self.access.cluster.follows.as_ref().is_some_and(|it| it.ledger.id != ledger) {
             remark(format_args!(
