@@ -1,6 +1,6 @@
 # operations-2225: A net can never be booked once its booking's ID is used for something else
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -9,6 +9,8 @@ Every `settlement book` then gives `conflict` for that member, which keeps money
 
 **Cause.** The ID depends only on the cut-off and the member. `settlement/src/attempts.rs` goes on to the next ID only after a refusal in the audit log, and takes any change under those IDs for an attempt.
 
-**The fix to try.** Count only fundings and withdrawals as attempts, and go on to the next ID after anything else. Hash the attempt's number into the ID, so that a member cannot guess the next one.
+**Fix.** An ID that a transfer, a cut-off or another kind of change has taken counts as used up, and `settlement` looks for such a transfer before it books. The next ID keeps the first 96 bits, so every release still finds the booking. Its last 32 bits are a hash of the cut-off's ID, which no member knows. A wholly new ID would have hidden the booking from release 9's report.
 
-**Test.** [`a_net_can_never_be_booked_after_a_restore.py`](../../testing/known_issues/a_net_can_never_be_booked_after_a_restore.py) and [`one_operator_keeps_a_net_from_ever_being_booked.py`](../../testing/known_issues/one_operator_keeps_a_net_from_ever_being_booked.py) are expected to fail.
+**Cost.** One lookup for each member that is not booked yet.
+
+**Test.** `an_id_that_another_kind_of_act_has_leads_to_one_that_no_member_can_guess`, and on real processes `each_net_is_booked_once_despite_rivals_a_kill_a_refusal_and_an_edited_directory`.

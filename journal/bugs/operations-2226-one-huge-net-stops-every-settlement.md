@@ -1,6 +1,6 @@
 # operations-2226: One huge net stops every member's settlement
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `settlement/src/lib.rs` fails the whole reading before the members are chosen.
 
-**The fix to try.** Make it a state of that member's row, or book such a net in parts.
+**Fix.** It is now a state of that member's row, and the other members are reported and booked. Such a net itself must be booked by hand, in parts.
 
-**Test.** [`one_huge_net_stops_every_members_settlement.py`](../../testing/known_issues/one_huge_net_stops_every_members_settlement.py) is expected to fail.
+**Test.** `a_net_that_no_funding_can_move_concerns_only_its_own_member`.

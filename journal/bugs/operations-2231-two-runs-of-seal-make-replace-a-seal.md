@@ -1,6 +1,6 @@
 # operations-2231: Two runs of `seal make` at once replace a seal
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `seal/src/make.rs` looks for the file before it reads the ledger, and writes it afterwards without looking again.
 
-**The fix to try.** Create the file only if it is absent, and otherwise compare the two.
+**Fix.** The file is created only if it is absent. The slower run then begins again, and compares that seal with the ledger.
 
-**Test.** [`two_runs_of_seal_make_replace_a_seal.py`](../../testing/known_issues/two_runs_of_seal_make_replace_a_seal.py) is expected to fail.
+**Test.** `of_two_that_create_a_file_the_second_leaves_it_alone`. The script that showed the bug passed once more before it was deleted.

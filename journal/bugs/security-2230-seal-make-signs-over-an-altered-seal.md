@@ -1,6 +1,6 @@
 # security-2230: `seal make` signs over an altered seal
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `seal/src/make.rs` checks the signature neither of the seal before nor of a seal that exists already.
 
-**The fix to try.** Verify both against the operators' certificates.
+**Fix.** Every seal that `make` loads must be signed with the maker's own certificate, with an operator's of which the host has a copy, or with one that `--signer` names. We rejected comparing the seal before with the ledger instead: whoever alters an older seal can link the later ones anew, and only a signature shows that.
 
-**Test.** [`seal_make_signs_over_an_altered_seal.py`](../../testing/known_issues/seal_make_signs_over_an_altered_seal.py) is expected to fail.
+**Cost.** A host that has no copy of the last signer's certificate needs `--signer` once.
+
+**Test.** `a_seal_shows_whose_postings_a_restore_has_replaced_and_the_chain_goes_on_from_the_last_that_holds`.

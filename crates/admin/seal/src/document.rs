@@ -96,7 +96,8 @@ impl Seal {
         Ok(Self { contents, signature })
     }
 
-    pub(crate) fn save(&self, path: &Path) -> Result<()> {
-        Ok(config::save_public(path, &(serde_json::to_string_pretty(self)? + "\n"))?)
+    /// Returns false, and writes nothing, if the file exists.
+    pub(crate) fn create(&self, path: &Path) -> Result<bool> {
+        Ok(config::create_public(path, &(serde_json::to_string_pretty(self)? + "\n"))?)
     }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use client::Client;
-use config::DocumentSigner;
+use config::{DocumentSigner, DocumentVerifier};
 use model::CutoffNumber;
 
 use crate::counterparties::{self, Payees};
@@ -20,6 +20,8 @@ pub struct Make<'a> {
     /// Whether the chain begins here, although earlier cut-offs have been taken.
     pub is_first: bool,
     pub signer: &'a DocumentSigner,
+    /// Who else may have signed the seals in the directory.
+    pub other_signers: &'a [DocumentVerifier],
 }
 
 pub struct Made {
@@ -35,12 +37,25 @@ impl Make<'_> {
         self.directory.join(format!("{cutoff}.json"))
     }
 
+    /// A new seal vouches for the one before it, so no seal is used until its own signature has been checked.
     fn load(&self, cutoff: u64) -> Result<Option<Seal>> {
         let file = self.file(cutoff);
-        let seal = fs_err::exists(&file)?.then(|| Seal::load(&file)).transpose()?;
-        let is_misnamed = seal.as_ref().is_some_and(|it| it.contents.cutoff != cutoff);
-        ensure!(!is_misnamed, "{} is the seal of another cut-off", file.display());
-        Ok(seal)
+        let Some(seal) = fs_err::exists(&file)?.then(|| Seal::load(&file)).transpose()? else {
+            return Ok(None);
+        };
+        ensure!(
+            seal.contents.cutoff == cutoff,
+            "{} is the seal of another cut-off",
+            file.display()
+        );
+        let mut signers = [&self.signer.verifier].into_iter().chain(self.other_signers);
+        let line = format!(
+            "{} has been altered, or was signed with a certificate that this host lacks. Give that certificate \
+             with --signer, or get the seal back from someone to whom it was sent",
+            file.display()
+        );
+        ensure!(signers.any(|it| seal.is_signed_by(it)), Differences::one(line));
+        Ok(Some(seal))
     }
 
     fn previous(&self, existing: Option<&Seal>) -> Result<Option<Contents>> {
@@ -64,7 +79,16 @@ impl Make<'_> {
 
 /// The error is [`Differences`] if the ledger contradicts itself or a seal in the directory.
 pub async fn make(client: &Client, what: Make<'_>, progress: Progress<'_>) -> Result<Made> {
-    let Make { cutoff, directory, signer, .. } = what;
+    loop {
+        if let Some(made) = attempt(client, &what, progress).await? {
+            return Ok(made);
+        }
+    }
+}
+
+/// Returns `None` if another run has written the seal meanwhile. The next attempt then compares that with the ledger.
+async fn attempt(client: &Client, what: &Make<'_>, progress: Progress<'_>) -> Result<Option<Made>> {
+    let Make { cutoff, directory, signer, .. } = *what;
     let report = client.cutoff(Some(CutoffNumber(cutoff))).await?;
     let report = report.with_context(|| format!("there is no cut-off {cutoff}"))?;
     let existing = what.load(cutoff)?;
@@ -111,8 +135,5 @@ pub async fn make(client: &Client, what: Make<'_>, progress: Progress<'_>) -> Re
     config::save_public(&counterparties, &csv)?;
     feeds.save_cursors(&readings)?;
     let seal = existing.map_or_else(|| Seal::sign(contents, signer), Ok)?;
-    if !replayed {
-        seal.save(&file)?;
-    }
-    Ok(Made { seal, file, counterparties, replayed })
+    Ok((replayed || seal.create(&file)?).then_some(Made { seal, file, counterparties, replayed }))
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: an ID's derivation never changes. A later release would book every old cut-off again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
 use futures_util::TryStreamExt;
@@ -18,38 +18,66 @@ const CLOCK_SLACK_MS: u64 = 2_000;
 /// The attempts for one member and one cut-off. An ID is 96 bits of a hash and then the attempt's number, so
 /// one pass over the audit log finds them all, even if a loss has left a gap between them.
 pub struct Attempts {
+    /// The text that is hashed for the IDs.
+    seed: String,
     first_id: u128,
     refused: BTreeMap<u32, Refusal>,
+    /// The numbers whose IDs belong to something other than a funding or a withdrawal, and so can never book anything.
+    used_up: BTreeSet<u32>,
     done: Vec<(AdminOpId, Change)>,
 }
 
 impl Attempts {
-    /// No member is shown the ID under which a cut-off was taken, so none can use these IDs up.
+    /// No member is shown the ID under which a cut-off was taken, so none can derive these IDs.
     pub fn new(cutoff_id: AdminOpId, member: MemberId) -> Self {
-        let text = format!("meridian settlement:{:032x}:{member}", cutoff_id.0);
-        let hash =
-            u128::from_be_bytes(*Sha256::digest(text).first_chunk().expect("it has 32 bytes"));
-        Self { first_id: first_id_of(TransferId(hash)), refused: BTreeMap::new(), done: Vec::new() }
+        let seed = format!("meridian settlement:{:032x}:{member}", cutoff_id.0);
+        let (first_id, (refused, used_up, done)) = (first_id_of(hash(&seed)), Default::default());
+        Self { seed, first_id, refused, used_up, done }
     }
 
     pub fn note(&mut self, id: AdminOpId, change: Change, refusal: Option<Refusal>) {
-        match refusal {
-            Some(refusal) => _ = self.refused.insert(id.0 as u32, refusal),
-            None => self.done.push((id, change)),
+        match (change, refusal) {
+            (Change::Fund(..) | Change::Withdraw(..), None) => self.done.push((id, change)),
+            (Change::Fund(..) | Change::Withdraw(..), Some(refusal)) => {
+                self.refused.insert(id.0 as u32, refusal);
+            }
+            _ => self.note_used_up(id),
         }
+    }
+
+    pub fn note_used_up(&mut self, id: AdminOpId) {
+        self.used_up.insert(id.0 as u32);
     }
 
     pub fn done(&self) -> &[(AdminOpId, Change)] {
         &self.done
     }
 
-    /// The first ID that has not been refused. It may be in flight from another host.
+    /// The first ID that is neither refused nor used up. It may be in flight from another host.
+    ///
+    /// A refusal leads to the next number. But an ID that was used up shows that someone knows the first 96 bits, as a
+    /// member does who saw a booking before a loss took it back. So that leads to a number which no member can guess.
     pub fn next(&self) -> (AdminOpId, State) {
-        let number = (0..).find(|it| !self.refused.contains_key(it)).expect("some number is free");
-        let state =
-            self.refused.last_key_value().map_or(State::Unbooked, |it| State::Refused(*it.1));
+        let (mut number, mut jumps) = (0_u32, 0);
+        loop {
+            if self.used_up.contains(&number) {
+                jumps += 1;
+                number = hash(&format!("{}:{jumps}", self.seed)).0 as u32;
+            } else if self.refused.contains_key(&number) {
+                number = number.wrapping_add(1);
+            } else {
+                break;
+            }
+        }
+        let last_refusal = self.refused.get(&number.wrapping_sub(1));
+        let last_refusal = last_refusal.or(self.refused.values().next_back());
+        let state = last_refusal.map_or(State::Unbooked, |&it| State::Refused(it));
         (TransferId(self.first_id | u128::from(number)), state)
     }
+}
+
+fn hash(text: &str) -> AdminOpId {
+    TransferId(u128::from_be_bytes(*Sha256::digest(text).first_chunk().expect("it has 32 bytes")))
 }
 
 fn first_id_of(id: AdminOpId) -> u128 {
@@ -86,10 +114,14 @@ async fn read_after(
             let all = members.clone().map(|member| (member, Attempts::new(id, member)));
             by_first_id = Some(all.map(|it| (it.1.first_id, it)).collect());
         }
-        AuditAction::Changed { id, change, refusal } => {
-            if let Some((_, of)) = by_first_id.as_mut().and_then(|it| it.get_mut(&first_id_of(id)))
-            {
-                of.note(id, change, refusal);
+        action @ (AuditAction::Changed { id, .. } | AuditAction::CutOff { id, .. }) => {
+            let owner = by_first_id.as_mut().and_then(|it| it.get_mut(&first_id_of(id)));
+            match (owner, action) {
+                (Some((_, of)), AuditAction::Changed { change, refusal, .. }) => {
+                    of.note(id, change, refusal)
+                }
+                (Some((_, of)), _) => of.note_used_up(id),
+                (None, _) => {}
             }
         }
         _ => {}

@@ -2,14 +2,14 @@
 //! fundings and withdrawals that book it. It uses only the public client, and stores nothing.
 //!
 //! Invariant: a member's net for a cut-off is booked at most once. Every host derives the same ID for an
-//! attempt, and uses the next only once the audit log shows that one as refused, which is final.
+//! attempt, and uses the next only once that one has been refused or belongs to something else. Both are final.
 
 mod attempts;
 mod audit_log;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use client::{AdminError, BalanceAnswer, ChangeAnswer, Client};
+use client::{AdminError, BalanceAnswer, ChangeAnswer, Client, ReadError};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use model::{
     AccountId, AdminOpId, Amount, Change, CutoffNumber, CutoffReport, MemberId, MemberTotals,
@@ -36,8 +36,6 @@ pub enum Error {
     NoAccount(MemberId),
     #[error("the directory gives account {1} to member {0}, and the ledger does not")]
     NotItsAccount(MemberId, AccountId),
-    #[error("the net of member {0} is more than one funding or withdrawal can move")]
-    TooLarge(MemberId),
     #[error("cut-off {0} has no member {1}")]
     UnknownMember(CutoffNumber, MemberId),
     #[error(transparent)]
@@ -71,8 +69,11 @@ pub enum State {
     Booked,
     /// The last attempt was refused, so another may be made.
     Refused(Refusal),
-    /// An ID of this booking has been used for something else, so people must look at it.
+    /// Another funding or withdrawal has an ID of this booking, so people must look at it. Or this run's ID was used up
+    /// while it ran.
     Conflict,
+    /// The net is more than one funding or withdrawal can move.
+    TooLarge,
     /// This run's attempt lacks an approval or an answer.
     Failed(AdminError),
 }
@@ -110,11 +111,12 @@ impl Settlement {
         let report = client.cutoff(Some(cutoff)).await.map_err(AdminError::from)?;
         let report = report.ok_or(Error::UnknownCutoff(cutoff))?;
         let totals = whole_totals(&report)?;
-        let attempts = attempts::read(client, &report.cutoff, totals.iter().map(|it| it.0)).await?;
-        let line = |(member, totals)| line(member, totals, directory(member), &attempts[&member]);
-        let lines = totals.into_iter().map(line).collect::<Result<Vec<_>, _>>()?;
-        let check = |line| check_owner(client, line);
-        stream::iter(&lines).map(check).buffered(CALLS_IN_FLIGHT).try_collect::<()>().await?;
+        let attempts = attempts::read(client, &report.cutoff, totals.keys().copied()).await?;
+        let read = |(member, attempts)| {
+            read_line(client, member, totals[&member], directory(member), attempts)
+        };
+        let lines =
+            stream::iter(attempts).map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
         Ok(Self { cutoff, lines })
     }
 
@@ -140,13 +142,39 @@ impl Settlement {
     }
 }
 
-fn whole_totals(report: &CutoffReport) -> Result<Vec<(MemberId, MemberTotals)>, Error> {
+fn whole_totals(report: &CutoffReport) -> Result<&BTreeMap<MemberId, MemberTotals>, Error> {
     let totals = report.totals.as_ref().filter(|it| !it.is_partial);
     let members = &totals.ok_or(Error::PartialTotals(report.number))?.members;
     if members.values().map(MemberTotals::net).sum::<i128>() != 0 {
         return Err(Error::Unbalanced(report.number));
     }
-    Ok(members.iter().map(|(&member, &totals)| (member, totals)).collect())
+    Ok(members)
+}
+
+/// The audit log has no members' transfers, so this asks the ledger whether one has taken the ID that is due.
+async fn read_line(
+    client: &Client,
+    member: MemberId,
+    totals: MemberTotals,
+    at: Option<SettlementAccount>,
+    mut attempts: Attempts,
+) -> Result<Line, Error> {
+    loop {
+        let line = line(member, totals, at.clone(), &attempts)?;
+        match line.due() {
+            Some((id, _)) if is_a_transfers(client, id).await? => attempts.note_used_up(id),
+            _ => return check_owner(client, &line).await.map(|()| line),
+        }
+    }
+}
+
+async fn is_a_transfers(client: &Client, id: AdminOpId) -> Result<bool, AdminError> {
+    match client.look_up_payment(id).await {
+        Ok(found) => Ok(found.is_some()),
+        Err(ReadError::Refused(problem)) => Err(AdminError::Other(problem.to_string().into())),
+        Err(ReadError::NoAnswer(error)) => Err(error.into()),
+        Err(ReadError::LedgerChanged(change)) => Err(change.into()),
+    }
 }
 
 fn line(
@@ -161,7 +189,9 @@ fn line(
     }
     let mut at = at.ok_or(Error::NoAccount(member))?;
     let amount = u64::try_from(net.unsigned_abs()).ok().and_then(|it| Amount::try_from(it).ok());
-    let amount = amount.ok_or(Error::TooLarge(member))?;
+    let Some(amount) = amount else {
+        return Ok(Line { member, at: Some(at), totals, operation: None, state: State::TooLarge });
+    };
     let change = |it| if net < 0 { Change::Fund(it, amount) } else { Change::Withdraw(it, amount) };
     let (id, state) = match attempts.done() {
         [] => attempts.next(),

@@ -39,6 +39,32 @@ fn the_ids_never_change_and_the_next_is_used_only_after_a_refusal() {
 }
 
 #[test]
+fn an_id_that_another_kind_of_act_has_leads_to_one_that_no_member_can_guess() {
+    /// The last 32 bits of two more hashes, from Python's `hashlib`.
+    const JUMPS: [u128; 2] = [0x35c8837e, 0x9d1e1fee];
+    let unblock = |number, refusal| (number, Change::Unblock(90.try_into().unwrap()), refusal);
+    let refusal = Some(Refusal::AccountBlocked);
+    for (log, next) in [
+        (vec![unblock(0, None)], JUMPS[0]),
+        (vec![unblock(0, refusal)], JUMPS[0]),
+        (vec![unblock(0, None), (JUMPS[0], fund(12, 500), refusal)], JUMPS[0] + 1),
+        (vec![unblock(0, None), unblock(JUMPS[0], None)], JUMPS[1]),
+    ] {
+        assert_eq!(after(&log).due(), Some((TransferId(FIRST_ID + next), fund(12, 500))));
+    }
+    let booked = after(&[unblock(0, None), (JUMPS[0], fund(12, 500), None)]);
+    assert!(matches!(booked.state, State::Booked));
+}
+
+#[test]
+fn a_net_that_no_funding_can_move_concerns_only_its_own_member() {
+    let at = SettlementAccount { agent: "ALFADEFFXXX".into(), account: 12.try_into().unwrap() };
+    let attempts = Attempts::new(TransferId(0xc0ffee), member());
+    let line = line(member(), totals(1 << 63, 0), Some(at), &attempts).unwrap();
+    assert!(matches!(line.state, State::TooLarge) && line.due().is_none());
+}
+
+#[test]
 fn a_booking_counts_under_any_attempts_id_and_after_an_edit_of_the_directory() {
     let line = after(&[(3, fund(13, 500), None)]);
     assert!(matches!(line.state, State::Booked) && line.due().is_none());
@@ -46,7 +72,7 @@ fn a_booking_counts_under_any_attempts_id_and_after_an_edit_of_the_directory() {
 }
 
 #[test]
-fn another_act_under_a_bookings_id_stops_that_member() {
+fn another_funding_under_a_bookings_id_stops_that_member() {
     let done = |number, amount| (number, fund(12, amount), None);
     for log in [vec![done(0, 499)], vec![done(0, 500), done(1, 500)]] {
         let line = after(&log);

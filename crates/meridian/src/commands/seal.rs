@@ -47,6 +47,9 @@ enum Action {
         /// Begin the chain with this cut-off. Its seal covers all the earlier periods too
         #[arg(long)]
         first: bool,
+        /// The certificate of the operator who made the seal before, if this host has no copy of it
+        #[arg(long, value_name = "FILE")]
+        signer: Vec<PathBuf>,
         #[command(flatten)]
         client: ClientArgs,
     },
@@ -71,7 +74,9 @@ enum Action {
 
 pub fn run(Args { action }: Args) -> Result<Report> {
     let report = match action {
-        Action::Make { cutoff, dir, first, client } => make(cutoff, &dir, first, client),
+        Action::Make { cutoff, dir, first, signer, client } => {
+            make(cutoff, &dir, first, &signer, client)
+        }
         Action::Check { seal, signer, previous, cursors, client } => {
             check(&seal, &signer, &previous, cursors.as_deref(), client)
         }
@@ -79,10 +84,20 @@ pub fn run(Args { action }: Args) -> Result<Report> {
     report.or_else(report_error)
 }
 
-fn make(cutoff: u64, directory: &Path, is_first: bool, args: ClientArgs) -> Result<Report> {
+fn make(
+    cutoff: u64,
+    directory: &Path,
+    is_first: bool,
+    signers: &[PathBuf],
+    args: ClientArgs,
+) -> Result<Report> {
     anyhow::ensure!(args.member().is_none(), "only an operator makes seals; leave out --member");
-    let signer = DocumentSigner::load(args.cluster()?.credentials(Caller::Operator)?)?;
-    let what = Make { cutoff, directory, is_first, signer: &signer };
+    let cluster = args.cluster()?;
+    let signer = &DocumentSigner::load(cluster.credentials(Caller::Operator)?)?;
+    let named = signers.iter().map(|file| DocumentVerifier::load(file));
+    let other_signers =
+        &named.chain(cluster.operators_certificates().map(Ok)).collect::<Result<Vec<_>, _>>()?;
+    let what = Make { cutoff, directory, is_first, signer, other_signers };
     let Made { seal, file, counterparties, replayed } =
         read(args, async |client, progress| seal::make(client, what, progress).await)?;
     let (hash, again) =

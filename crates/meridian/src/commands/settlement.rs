@@ -162,6 +162,12 @@ impl From<&Line> for Row {
                 "conflict",
                 Some("its ID was used for something else; see `meridian audit`".into()),
             ),
+            State::TooLarge => (
+                "no",
+                Some(
+                    "it is too large; book it in parts, with `accounts fund` or `withdraw`".into(),
+                ),
+            ),
             State::Failed(AdminError::NeedsApproval(_)) => {
                 ("no", Some("it needs an approval; run this with --propose".into()))
             }

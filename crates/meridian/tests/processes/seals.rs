@@ -2,9 +2,10 @@
 
 use std::fs;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::TestDir;
+use crate::lineage::shell;
 
 #[test]
 fn a_seal_shows_whose_postings_a_restore_has_replaced_and_the_chain_goes_on_from_the_last_that_holds()
@@ -50,6 +51,19 @@ fn a_seal_shows_whose_postings_a_restore_has_replaced_and_the_chain_goes_on_from
     let sent_out = read("seals/2.json");
     assert_eq!(yes("seal make 2 --dir seals")["replayed"], true);
     assert_eq!(read("seals/2.json"), sent_out);
+
+    // No seal is made on top of one that has been altered, or whose signer this host does not know.
+    fs::create_dir(dir.path().join("copy")).unwrap();
+    let mut altered: Value = read("seals/1.json").parse().unwrap();
+    altered["members"]["8"] = altered["members"]["7"].clone();
+    fs::write(dir.path().join("copy/1.json"), altered.to_string()).unwrap();
+    assert_eq!([1, 2].map(|it| run(&format!("seal make {it} --dir copy"))[0].clone()), [1, 1]);
+    fs::write(dir.path().join("copy/1.json"), read("seals/1.json")).unwrap();
+    shell(&dir, "mkdir away && mv issued operator/auditor.pem away");
+    assert_eq!(run("seal make 2 --dir copy"), json!([1, []]));
+    yes("seal make 2 --dir copy --signer house.pem");
+    shell(&dir, "mv away/auditor.pem operator && cp -r away/issued .");
+
     for words in [
         "seals/2.json --previous seals/1.json",
         "late/2.json",

@@ -90,6 +90,12 @@ fn each_net_is_booked_once_despite_rivals_a_kill_a_refusal_and_an_edited_directo
          1,10,,,0,0,0,none,yes\n"
     );
 
+    // A member that has learnt its booking's ID cannot keep its net by using that ID up.
+    let report = yes(&dir, "settlement report 1 --directory banks.csv");
+    let id = report["members"][1]["id"].as_str().unwrap();
+    let words = format!("transfer --member 8 --debit 2 --credit 999 --amount 1 --id {id}");
+    assert_eq!(dir.spawn(&in_lab(&words)).finish().1["outcome"], "declined");
+
     yes(&dir, "accounts set-limit 3 --limit 1000");
     for name in ["alice", "bob"] {
         dir.succeed(&format!("certs issue --operator {name} --cluster lab.json"));

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, PersistError};
 
 use crate::Error;
 use crate::error::OfFile;
@@ -23,13 +23,19 @@ pub fn text_of(file: &[u8]) -> Cow<'_, str> {
 /// Replaces a file atomically and durably. A reader, or a restart after a power loss, finds either
 /// the old contents or the new.
 pub(crate) fn replace(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
-    let replace = || -> io::Result<()> {
-        let draft = draft(path, text, mode)?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
-        File::open(directory_of(path))?.sync_all()
-    };
-    replace().of_file("write", path)
+    write_durably(path, text, mode, |draft| draft.persist(path)).of_file("write", path)
+}
+
+fn write_durably(
+    path: &Path,
+    text: &str,
+    mode: u32,
+    put_in_place: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
+) -> io::Result<()> {
+    let draft = draft(path, text, mode)?;
+    draft.as_file().sync_all()?;
+    put_in_place(draft)?;
+    File::open(directory_of(path))?.sync_all()
 }
 
 /// Replaces a file atomically, but does not sync it. Use it for files that can be created again.
@@ -56,4 +62,25 @@ fn directory_of(path: &Path) -> &Path {
 /// Replaces a file that holds no secret, atomically and durably.
 pub fn save_public(path: &Path, text: &str) -> Result<(), Error> {
     replace(path, text, PUBLIC)
+}
+
+/// Like [`save_public`], but it leaves an existing file as it is, and then returns false.
+pub fn create_public(path: &Path, text: &str) -> Result<bool, Error> {
+    match write_durably(path, text, PUBLIC, |draft| draft.persist_noclobber(path)) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && path.is_file() => Ok(false),
+        written => written.map(|()| true).of_file("write", path),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_two_that_create_a_file_the_second_leaves_it_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("1.json");
+        assert_eq!(["first", "second"].map(|it| create_public(&path, it).unwrap()), [true, false]);
+        assert_eq!(fs::read_to_string(path).unwrap(), "first");
+    }
 }

@@ -16,7 +16,7 @@ use service::Role;
 
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
-use crate::{Certificate, Cluster, DocumentVerifier, Error, Generations, Serial};
+use crate::{Certificate, Cluster, DocumentVerifier, Error, Generations, Identity, Serial};
 
 const REVOKED: &str = "revoked";
 
@@ -32,11 +32,17 @@ impl Cluster {
 
     /// This host's copy of a certificate that may sign backups, from `issued/` or `operator/`.
     pub fn operators_certificate(&self, serial: Serial) -> Option<DocumentVerifier> {
-        let operators = fs::read_dir(self.directory().join("operator")).into_iter().flatten();
-        let files = operators.flatten().map(|it| it.path()).chain([self.issued_file(serial)]);
-        files
-            .filter_map(|it| DocumentVerifier::load(&it).ok())
+        self.operators_certificates()
             .find(|it| it.certificate.serial == serial && it.certificate.has_role(Role::Backup))
+    }
+
+    /// Every operator's certificate of which this host has a copy, in `operator/` or `issued/`.
+    pub fn operators_certificates(&self) -> impl Iterator<Item = DocumentVerifier> + use<> {
+        let folders = [self.directory().join("operator"), self.issued_dir()];
+        let files = folders.into_iter().flat_map(fs::read_dir).flatten().flatten();
+        files
+            .filter_map(|it| DocumentVerifier::load(&it.path()).ok())
+            .filter(|it| matches!(it.certificate.identity, Identity::Operator(_)))
     }
 
     /// Returns every certificate that this directory records, sorted by holder and then by expiry.

@@ -65,7 +65,7 @@ pub use error::Error;
 pub use exit::exit;
 pub use explain::explain;
 pub use file::Cluster;
-pub use files::{save_public, text_of};
+pub use files::{create_public, save_public, text_of};
 pub use follows::{FollowedLedger, Follows};
 pub use generations::Generations;
 pub use history::{AccessKey, Bucket, History, ObjectStore, StorePlace};
