@@ -316,6 +316,13 @@ async fn status_is_the_best_informed_view_and_waits_for_no_paused_node() {
 }
 
 #[tokio::test]
+async fn the_current_status_is_never_that_of_a_node_that_is_cut_off() {
+    let world = World::start();
+    behave(&world.nodes[..5], Behaviour::Refuse(RetryReason::NoQuorum));
+    assert_eq!(client(&world, member(7)).current_status().await.unwrap().seen_by, "b3");
+}
+
+#[tokio::test]
 async fn a_client_that_is_told_to_wait_does_so_and_does_not_spread_its_flood() {
     let world = World::start();
     behave(&world.nodes, Behaviour::Refuse(RetryReason::RateLimited));

@@ -29,6 +29,8 @@ use crate::relay::{Answer, Lane, Link, STALLED_AFTER, is_digest};
 
 /// How long the ledger's word on which site serves alone is used, before it is asked again.
 const GRANT_TRUSTED_FOR: Duration = Duration::from_millis(250);
+/// If no node that serves answers in this time, no site counts as serving alone.
+const GRANT_AWAITED_FOR: Duration = Duration::from_secs(1);
 
 /// The outcome of looking for a message.
 #[must_use]
@@ -87,7 +89,12 @@ impl Relays {
         join_all(links.iter().map(Link::first_attempt)).await;
         let ask_for_grant = Box::new(move || {
             let client = client.clone();
-            async move { client.status().await.ok()?.grant?.parse().ok() }.boxed()
+            async move {
+                let status =
+                    timeout(GRANT_AWAITED_FOR, client.current_status()).await.ok()?.ok()?;
+                status.grant?.parse().ok()
+            }
+            .boxed()
         });
         Ok(Self { member, links, ask_for_grant, last_grant: Mutex::default() })
     }
@@ -141,7 +148,7 @@ impl Relays {
         };
         let (mut unasked, mut asked) = (self.links.iter(), FuturesUnordered::new());
         let mut votes = BTreeMap::<Bytes, usize>::new();
-        let (mut sure, mut catching_up, mut failures) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut sure, mut failures) = (Vec::new(), Vec::new());
         loop {
             let link = unasked.next();
             asked.extend(link.map(get));
@@ -161,19 +168,15 @@ impl Relays {
                     sure.push(site);
                 }
                 Some(Ok((Answer::Has(_) | Answer::Lacks, site))) => sure.push(site),
-                Some(Ok((Answer::LacksSoFar, site))) => {
-                    catching_up.push(site);
-                    failures.push("one is catching up".into());
-                }
+                // Its neighbour cannot answer for it, because that may be the one relay which a write left out.
+                Some(Ok((Answer::LacksSoFar, _))) => failures.push("one is catching up".into()),
                 Some(Err(why)) => failures.push(why),
                 None => {}
             }
             if !are_others_out {
                 continue;
             }
-            // What a relay with a new disk has lost, the other one of its site has. So that one answers for both.
-            let vouched = catching_up.iter().filter(|site| site.is_some() && sure.contains(site));
-            if self.is_quorum(&Vec::from_iter(vouched.chain(&sure).copied())).await {
+            if self.is_quorum(&sure).await {
                 let commonest = votes.into_iter().max_by_key(|(_, count)| *count);
                 return commonest.map_or(Fetched::Absent, |(text, _)| Fetched::Found(text));
             }

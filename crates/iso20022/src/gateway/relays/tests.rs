@@ -60,7 +60,9 @@ async fn a_message_is_absent_only_on_the_word_of_a_quorum() {
         (&[Empty, Empty, Empty, TEXT], false, "key", "text"),
         (&[Empty, Hung, Empty, Empty], false, "key", "absent"),
         (&[OTHER, OTHER, OTHER, OTHER], false, "key", "absent"),
-        (&[Empty, Refilling, Down, Hung], true, "key", "absent"),
+        (&[Empty, Empty, Down, Hung], true, "key", "absent"),
+        (&[Empty, Refilling, Down, Hung], true, "key", "unknown"),
+        (&[Empty, Refilling, Empty, Down], false, "key", "unknown"),
         (&[Empty, Empty, Down, Hung], false, "key", "unknown"),
         (&[Refilling, Refilling, Down, Down], true, "key", "unknown"),
         (&[Empty, Down, Down, Down], true, "key", "unknown"),
@@ -70,7 +72,8 @@ async fn a_message_is_absent_only_on_the_word_of_a_quorum() {
         (&[Empty, Down, Empty, Down], true, "key", "unknown"),
         (&[OTHER, Down, TEXT, TEXT], false, "return.key", "text"),
         (&[OTHER, Down, Down, Down], false, "return.key", "unknown"),
-        (&[TEXT, Refilling, Down, Down], true, "return.key", "text"),
+        (&[TEXT, Refilling, Down, Down], true, "return.key", "unknown"),
+        (&[TEXT, TEXT, Down, Down], true, "return.key", "text"),
     ] {
         let is_right = |text: &[u8]| text == b"text" || key != "key";
         let relays = relays(kinds, is_alone).await;
