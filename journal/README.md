@@ -658,12 +658,14 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-2210](bugs/clients-2210-the-end-of-a-stopped-batch-overtakes-its-start.md) | The end of a stopped ordered batch can overtake its start | Fixed |
 | [clients-2211](bugs/clients-2211-a-split-amount-becomes-a-small-hold.md) | `batch` reads the amount 2,500 as a hold of 2 for 500 seconds | Fixed |
 | [clients-2212](bugs/clients-2212-a-mainframe-file-pays-nothing.md) | `batch` pays nothing of a file with a mainframe's line ends, and exits with 0 | Fixed |
-| [clients-2214](bugs/clients-2214-the-412-of-a-new-ledger-has-no-checksum.md) | The answer that announces a new ledger has no checksum | Open |
+| [clients-2214](bugs/clients-2214-the-412-of-a-new-ledger-has-no-checksum.md) | The answer that announces a new ledger has no checksum | Fixed |
 | [clients-2215](bugs/clients-2215-java-alters-a-reference.md) | The Java client pays with another reference than it was given | Fixed |
 | [clients-2216](bugs/clients-2216-a-dry-run-names-no-rows.md) | `batch --dry-run` does not say which rows are paid | Open |
 | [clients-2217](bugs/clients-2217-a-python-client-dies-with-its-tasks.md) | A Python client is dead once its tasks are cancelled | Open |
-| [clients-2218](bugs/clients-2218-a-broken-live-feed-skips-a-page.md) | A common library skips a page when a live feed breaks | Open |
+| [clients-2218](bugs/clients-2218-a-broken-live-feed-skips-a-page.md) | A common library skips a page when a live feed breaks | Fixed |
 | [clients-2219](bugs/clients-2219-paused-rows-hold-up-a-batch.md) | Under a rate limit, paused rows hold up a batch's other payments | Open |
+| [clients-2450](bugs/clients-2450-a-gateway-believes-a-former-lone-site.md) | A gateway believes a cut-off node that its site still serves alone | Fixed |
+| [clients-2451](bugs/clients-2451-a-relay-answers-for-its-emptied-neighbour.md) | One relay's word makes a message absent | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -978,7 +980,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-2151](bugs/operations-2151-recover-revives-a-moved-ledger.md) | A recovery revives a ledger that has moved | Fixed |
 | [operations-2152](bugs/operations-2152-a-moved-ledger-confirms-backups-and-revocations.md) | A ledger that has moved confirms backups and revocations | Fixed |
 | [operations-2153](bugs/operations-2153-a-moved-ledger-moves-again.md) | A ledger that has moved takes a new standby, and moves again | Fixed |
-| [operations-2164](bugs/operations-2164-a-recovery-refuses-the-standby-that-still-follows.md) | A recovery refuses the standby that still follows the ledger | Open |
+| [operations-2164](bugs/operations-2164-a-recovery-refuses-the-standby-that-still-follows.md) | A recovery refuses the standby that still follows the ledger | Fixed |
 | [operations-2165](bugs/operations-2165-another-directory-hid-a-failed-check-and-a-loss.md) | Another directory of backups hid a failed check, and a loss | Fixed |
 | [operations-2180](bugs/operations-2180-a-repeated-promotion-ignored-a-ledger-that-served.md) | A repeated promotion ignored an old ledger that served again | Fixed |
 | [operations-2181](bugs/operations-2181-a-recovery-took-an-earlier-standby.md) | A recovery took an earlier standby for the present one | Fixed |
@@ -991,15 +993,15 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-2189](bugs/operations-2189-a-damaged-backup-was-built-on-and-its-alert-ended.md) | A damaged backup was built on, and an older copy ended its alert | Fixed |
 | [operations-2190](bugs/operations-2190-verify-said-sound-without-reading-a-store.md) | `verify` said `sound` without reading a store | Fixed |
 | [operations-2192](bugs/operations-2192-a-restriction-that-the-standby-lacked-exited-with-0.md) | A restriction that the standby lacked exited with 0 | Fixed |
-| [operations-2225](bugs/operations-2225-a-bookings-id-can-be-used-up.md) | A net can never be booked once its booking's ID is used for something else | Open |
-| [operations-2226](bugs/operations-2226-one-huge-net-stops-every-settlement.md) | One huge net stops every member's settlement | Open |
+| [operations-2225](bugs/operations-2225-a-bookings-id-can-be-used-up.md) | A net can never be booked once its booking's ID is used for something else | Fixed |
+| [operations-2226](bugs/operations-2226-one-huge-net-stops-every-settlement.md) | One huge net stops every member's settlement | Fixed |
 | [operations-2227](bugs/operations-2227-the-recipe-for-a-default-credits-twice.md) | The manual's recipe for a default credits the bank twice | Fixed |
-| [operations-2231](bugs/operations-2231-two-runs-of-seal-make-replace-a-seal.md) | Two runs of `seal make` at once replace a seal | Open |
+| [operations-2231](bugs/operations-2231-two-runs-of-seal-make-replace-a-seal.md) | Two runs of `seal make` at once replace a seal | Fixed |
 | [operations-2233](bugs/operations-2233-one-slow-clock-hides-the-standbys-lag.md) | One slow clock hides the standby's lag | Open |
 | [operations-2241](bugs/operations-2241-a-new-root-shuts-out-release-8-commands.md) | A new root shuts out members that use the command of release 8 | Open |
 | [operations-2242](bugs/operations-2242-a-new-standby-is-revoked-from-the-start.md) | A new standby's certificate can be revoked from the start | Fixed |
 | [operations-2243](bugs/operations-2243-no-alert-while-payments-are-paused.md) | No alert fires while every payment is paused | Open |
-| [operations-2244](bugs/operations-2244-a-used-proposal-is-shown-as-awaiting-approval.md) | After a loss, a proposal that was used is listed as awaiting approval | Open |
+| [operations-2244](bugs/operations-2244-a-used-proposal-is-shown-as-awaiting-approval.md) | After a loss, a proposal that was used is listed as awaiting approval | Fixed |
 | [operations-2245](bugs/operations-2245-an-empty-node-without-stores-waits-in-silence.md) | An empty node whose cluster file lacks `history` waits for ever | Open |
 | [operations-2246](bugs/operations-2246-an-approved-import-hides-its-wait-for-the-clocks.md) | An approved import hides that it waits for the clocks | Open |
 | [operations-2247](bugs/operations-2247-the-console-disagrees-with-the-status.md) | The console can look healthy when the status does not, and can give wrong advice | Open |
@@ -1236,7 +1238,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-2223](bugs/security-2223-some-refused-acts-are-not-audited.md) | Some refused acts of an operator are missing from the audit log | Open |
 | [security-2224](bugs/security-2224-a-machine-is-added-without-an-audit-entry.md) | A machine can be added without an audit entry | Open |
 | [security-2229](bugs/security-2229-a-seal-shows-another-members-balance.md) | A seal can tell one member another's balance | Open |
-| [security-2230](bugs/security-2230-seal-make-signs-over-an-altered-seal.md) | `seal make` signs over an altered seal | Open |
+| [security-2230](bugs/security-2230-seal-make-signs-over-an-altered-seal.md) | `seal make` signs over an altered seal | Fixed |
 | [security-2236](bugs/security-2236-a-refreshed-file-revokes-in-the-old-ledger.md) | After a promotion, a second admin host revokes keys in the old ledger | Fixed |
 | [security-2237](bugs/security-2237-a-revoked-standby-key-stops-the-ledger.md) | A standby's revoked key can stop the ledger | Open |
 | [security-2238](bugs/security-2238-a-wrong-id-ends-every-standby.md) | One operator ends the standby with a wrong ID, and a restore can then panic | Open |

@@ -1,6 +1,6 @@
 # clients-2214: The answer that announces a new ledger has no checksum
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `connection/requests.rs` answers before it reaches the handler that adds the checksum. From the code, a revoked caller's 401 and a few other early refusals do the same.
 
-**The fix to try.** Add the checksum in `respond`, through which every answer passes.
+**Fix.** `Requests::run`, through which every such answer passes, adds the checksum.
 
-**Test.** [`a_checksummed_request_never_learns_of_a_new_ledger.py`](../../testing/known_issues/a_checksummed_request_never_learns_of_a_new_ledger.py) is expected to fail.
+**Test.** `the_news_of_another_ledger_has_a_checksum_if_the_request_has_one`.

@@ -1,6 +1,6 @@
 # clients-2218: A common library skips a page when a live feed breaks
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `http/pages.rs` writes an event's `id:`, which is the cursor after the page, before the page. That library notes the ID as soon as it reads the line, although the standard says to wait for the event's end.
 
-**The fix to try.** Write `data:` first and `id:` last.
+**Fix.** An event has `data:` first and `id:` last. The script with that library was not run again.
 
-**Test.** [`a_broken_live_feed_skips_a_page_in_a_common_library.py`](../../testing/known_issues/a_broken_live_feed_skips_a_page_in_a_common_library.py) is expected to fail.
+**Test.** `a_live_feed_misses_nothing_when_its_site_is_lost` checks the order of the lines.

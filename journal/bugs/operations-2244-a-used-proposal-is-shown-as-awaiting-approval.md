@@ -1,6 +1,6 @@
 # operations-2244: After a loss, a proposal that was used is listed as awaiting approval
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `commands/approvals.rs` counts a proposal's uses only if it has an approver, and a loss clears the approver.
 
-**The fix to try.** Count the uses of every proposal.
+**Fix.** The command counts the uses of every proposal. It now reads the audit log from the oldest open proposal, and not from the oldest approved one.
 
-**Test.** [`a_used_proposal_is_shown_as_awaiting_approval.py`](../../testing/known_issues/a_used_proposal_is_shown_as_awaiting_approval.py) is expected to fail.
+**Test.** `the_list_of_proposals_says_which_have_been_used`.

@@ -182,9 +182,10 @@ fn with(
 
 /// An approval stays open when it is used, so only the audit log shows that. A proposal has the number of
 /// its own entry. If the log cannot be read, nothing is said of any use.
+///
+/// A loss withdraws every approval, so even a proposal that awaits one may have been used.
 async fn count_uses(client: &ClientArgs, proposals: &mut [Proposal]) -> Result<()> {
-    let mut approved = proposals.iter_mut().filter(|it| it.approved_by.is_some()).peekable();
-    let Some(oldest) = approved.peek() else { return Ok(()) };
+    let Some(oldest) = proposals.first() else { return Ok(()) };
     let (client, mut after) = (client.client()?, oldest.proposal.parse()?);
     let mut uses = BTreeMap::<ProposalNumber, u64>::new();
     loop {
@@ -195,8 +196,9 @@ async fn count_uses(client: &ClientArgs, proposals: &mut [Proposal]) -> Result<(
             *uses.entry(approval.proposal).or_default() += 1;
         }
     }
-    for proposal in approved {
-        proposal.uses = Some(uses.remove(&proposal.proposal.parse()?).unwrap_or(0));
+    for proposal in proposals {
+        let unused = proposal.approved_by.as_ref().map(|_| 0);
+        proposal.uses = uses.remove(&proposal.proposal.parse()?).or(unused);
     }
     Ok(())
 }

@@ -233,6 +233,13 @@ fn the_list_of_proposals_says_which_have_been_used() {
     assert_eq!(listed()["uses"], 0);
     run(fund);
     assert_eq!(listed()["uses"], 1);
+
+    // A loss withdraws the approval. The operators must still see that this act needs no repeating.
+    run("cutoff take --timeout 60");
+    dir.succeed("lab kill all --dir .");
+    run("recover --announce-loss --yes --accept-loss any --keep-unanswered --timeout 60");
+    let kept = listed();
+    assert!(kept["approved_by"].is_null() && kept["uses"] == 1, "{kept}");
 }
 
 #[test]

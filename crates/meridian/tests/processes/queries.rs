@@ -173,9 +173,13 @@ fn a_live_feed_misses_nothing_when_its_site_is_lost() {
         let headers = format!("accept: text/event-stream\r\nlast-event-id: {last}\r\n");
         let stream =
             https_stream(&banks.cluster, member(8), "b2", "GET /v1/members/8/feed", &headers, "");
-        let lines = BufReader::new(stream.unwrap()).lines().map(Result::unwrap);
-        let pages = lines
-            .filter_map(|line| serde_json::from_str::<Value>(line.strip_prefix("data: ")?).ok());
+        let mut lines = BufReader::new(stream.unwrap()).lines().map(Result::unwrap);
+        let pages = std::iter::from_fn(move || {
+            let page = lines.find_map(|line| line.strip_prefix("data: ")?.parse::<Value>().ok())?;
+            // A reader must have the whole page before it learns the cursor that skips it.
+            assert_eq!(lines.next()?.strip_prefix("id: "), page["next"].as_str());
+            Some(page)
+        });
         pages.filter(|page| page["postings"] != json!([]))
     };
     let mut live = events("");

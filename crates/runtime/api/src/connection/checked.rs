@@ -18,12 +18,20 @@ pub(super) fn handler(
     handler: impl FnOnce(Vec<u8>) -> Handler,
 ) -> Handler {
     let found = checksum::of_http(head.get(":path").unwrap_or_default(), &body);
-    let handler = if stated.eq_ignore_ascii_case(found.as_bytes()) {
+    if stated.eq_ignore_ascii_case(found.as_bytes()) {
         handler(body)
     } else {
         let problem = Problem::new(Class::Retry, "wrong_checksum", checksum::MISMATCH);
         std::future::ready(Ok(ErrorResponse(problem).into_response())).boxed()
-    };
+    }
+}
+
+/// Gives the response a checksum if its request has one. That includes refusals which never reach a route, because a
+/// client that checks its answers would take them for damage.
+pub(super) fn answering(head: Option<&Fields>, handler: Handler) -> Handler {
+    if head.is_none_or(|head| head.get(checksum::HEADER).is_none()) {
+        return handler;
+    }
     handler.and_then(|response| with_checksum(response).map(Ok)).boxed()
 }
 

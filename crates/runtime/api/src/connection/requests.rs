@@ -349,6 +349,7 @@ impl Requests {
         protocol: &mut impl Protocol,
     ) {
         let wants_body = head.is_none_or(|head| head.get(":method") != Some(b"HEAD"));
+        let handler = checked::answering(head, handler);
         let mut routed = Routed::new(handler, self.mailbox.address(stream), wants_body, charge);
         if routed.advance(&self.ledger, protocol).is_pending() {
             self.open.insert(stream, Request::Routed(routed.into()));

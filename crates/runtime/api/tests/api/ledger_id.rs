@@ -8,7 +8,7 @@ use service::{Call, Caller, RetryReason};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use uuid::Uuid;
-use wire::proto;
+use wire::{checksum, proto};
 
 use crate::fake::{Behaviour, LOSS, World, member, transfer};
 use crate::{Connection, order, request};
@@ -65,6 +65,19 @@ async fn every_answer_names_the_ledger_whatever_the_path_and_the_outcome() {
             bank.0.clone().send_request(request("GET", path).body(Body::empty()).unwrap()).await;
         assert_eq!(answer.unwrap().headers()["meridian-ledger"], id, "{path}");
     }
+}
+
+#[tokio::test]
+async fn the_news_of_another_ledger_has_a_checksum_if_the_request_has_one() {
+    let ((world, bank), path) = (recovered().await, "/v1/accounts/1");
+    let request = request("GET", path)
+        .header("meridian-ledger", world.cluster.id.to_string())
+        .header(checksum::HEADER, checksum::of_http(path.as_bytes(), b""));
+    let answer = bank.0.clone().send_request(request.body(Body::empty()).unwrap()).await;
+    let (head, body) = answer.unwrap().into_parts();
+    let body = axum::body::to_bytes(Body::new(body), usize::MAX).await.unwrap();
+    assert_eq!(head.status, 412);
+    assert_eq!(head.headers[checksum::HEADER], checksum::of_http(b"412", &body));
 }
 
 #[tokio::test]
