@@ -10,7 +10,8 @@ An item is a name from `BENCHMARKS` in the script, then any parts joined by `+`,
 
 | Part | Effect |
 |---|---|
-| `small` | 3 million accounts and 12 s, and not 30 million and 60 s |
+| `small`, `tiny` | 3 million accounts and 12 s, or 1 million and 11 s, and not 30 million and 60 s |
+| `apart`, `pin1`, `pin3` | For confirmed payments on 32 cores: each node gets four cores of its own, or execution gets one, or execution, the API and replication each get one |
 | `threads` | Each thread's percentage of a core, plus its wait for one, and its wake-ups in a millisecond |
 | `phases` | Each phase of the typical step and of the slowest 1%. It needs [the probes](../../../testing/time/README.md), which also list the phases |
 | `perf:KIND` | The costliest functions of one kind of thread: `exec`, `api`, `repl`, `log`, `store` or `receipts` |

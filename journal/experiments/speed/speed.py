@@ -15,10 +15,13 @@ import shlex
 import subprocess
 import sys
 import tempfile
+import threading
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+
+import cores
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[3] / "testing/time"))
 import phases  # noqa: E402
@@ -44,7 +47,7 @@ BENCHMARKS = {
     "site-loss": "drill site-loss --confirmed",
     "rejoin": "drill rejoin --confirmed",
 }
-SMALL = "--accounts 3000000 --seconds 12"
+SIZES = {"small": "--accounts 3000000 --seconds 12", "tiny": "--accounts 1000000 --seconds 11"}
 
 
 def withheld_s() -> float:
@@ -128,18 +131,23 @@ def run(program: str, item: str) -> bool:
     name, *parts = label.split("+")
     settings = dict(it.split("=", 1) for it in words if re.match(r"[A-Z_]+=", it))
     options = [it for it in words if not re.match(r"[A-Z_]+=", it)]
-    command = [program, *BENCHMARKS[name].split(), *(SMALL.split() if "small" in parts else []), *options]
+    command = [program, *BENCHMARKS[name].split(), *options]
+    for size in set(parts) & set(SIZES):
+        command += SIZES[size].split()
     kinds = [it.removeprefix("perf:") for it in parts if it.startswith("perf:")]
     before, environment = withheld_s(), dict(os.environ)
     os.environ.update(settings)
     with tempfile.TemporaryDirectory() as folder:
-        work = Path(folder)
+        work, is_over = Path(folder), threading.Event()
+        for plan in set(parts) & set(cores.PLANS):
+            threading.Thread(target=cores.keep_placed, args=(plan, work / "lab", is_over)).start()
         try:
             report = table.run(command, work, "phases" in parts, bool(kinds))
         except (SystemExit, json.JSONDecodeError) as error:
             print(f"{item}: FAILED {str(error)[:300]}")
             return False
         finally:
+            is_over.set()
             os.environ.clear()
             os.environ.update(environment)
         print(f"{item}: {summary(report)} withheld {withheld_s() - before:.1f}s", flush=True)
