@@ -19,3 +19,5 @@ An item is a name from `BENCHMARKS` in the script, then any parts joined by `+`,
 The line has the rate, the latencies in ms, the nodes' CPU for a payment in all and by kind of thread, the same for the busiest execution thread alone, the generator's and the relay's cores, and the time that the host withheld.
 
 `--in-turn` runs only the next item at each call, so that two programs can alternate through one list. Such an item may be several, joined by `;`. `--touch GB` first touches that much memory, which a new virtual machine hands out slowly.
+
+`alternate.py` compares designs within one run, and `direct.c` times a log's write with and without direct I/O. Their first lines say how to run them.

@@ -8,7 +8,7 @@ import threading
 from pathlib import Path
 
 # With `apart` each node has four cores, as if it had a machine. Otherwise each of these threads has one core.
-PLANS = {"apart": [], "pin1": ["execution"], "pin3": ["execution", "api", "meridian"]}
+PLANS = {"apart": [], "pin1": ["execution"], "pin3": ["execution", "api", "main"]}
 CORES_A_NODE = 4
 
 
@@ -17,23 +17,26 @@ def children() -> list[int]:
     return [int(child) for it in lists for child in it.read_text().split()]
 
 
-def place(plan: str, lab: Path) -> None:
+def place(plan: str | None, lab: Path) -> None:
+    """Without a plan, every thread may use every core again."""
     state = json.loads((lab / "state.json").read_text())
     nodes = [it["pid"] for name, it in state["processes"].items() if re.fullmatch(r"[ab]\d+", name)]
     others = [state["relay"]["pid"], state["processes"]["witness"]["pid"], *children()]
-    cores, kinds = sorted(os.sched_getaffinity(0)), PLANS[plan]
-    each = len(kinds) or CORES_A_NODE
+    kinds = PLANS[plan] if plan else []
+    each = (len(kinds) or CORES_A_NODE) if plan else 0
+    # The last core takes the disk's interrupts, and the nodes keep off it by themselves.
+    cores = sorted(os.sched_getaffinity(0))[:-1]
     for number, process in enumerate(nodes + others):
         own = cores[number * each : (number + 1) * each] if process in nodes else []
         for task in Path(f"/proc/{process}/task").iterdir():
-            kind = "meridian" if task.name == str(process) else (task / "comm").read_text().strip()
-            kind = "other" if kind == "meridian" and task.name != str(process) else kind
-            allowed = cores[len(nodes) * each :]
-            if own and not kinds:
-                allowed = own
-            elif own and kind in kinds:
-                allowed = [own[kinds.index(kind)]]
-            os.sched_setaffinity(int(task.name), allowed)
+            with contextlib.suppress(OSError):
+                kind = "main" if task.name == str(process) else (task / "comm").read_text().strip()
+                allowed = cores[len(nodes) * each :]
+                if own and not kinds:
+                    allowed = own
+                elif own and kind in kinds:
+                    allowed = [own[kinds.index(kind)]]
+                os.sched_setaffinity(int(task.name), allowed)
 
 
 def has_begun_its_load(process: int) -> bool:

@@ -12,7 +12,6 @@ import mmap
 import os
 import re
 import shlex
-import subprocess
 import sys
 import tempfile
 import threading
@@ -24,9 +23,9 @@ from typing import Any
 import cores
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[3] / "testing/time"))
-import phases  # noqa: E402
-import samples  # noqa: E402
-import table  # noqa: E402
+import phases  # type: ignore[import-not-found]
+import samples  # type: ignore[import-not-found]
+import table  # type: ignore[import-not-found]
 
 Report = dict[str, Any]
 
@@ -105,7 +104,8 @@ def threads(report: Report) -> str:
     lines = []
     for process in [nodes[0], nodes[2], "load", "relay"]:
         words = (
-            f"{kind_of(it['name'])} {it['busy'] * 100:.0f}+{it['queued'] * 100:.0f}@{it['wakeups_per_s'] / 1e3:.1f}"
+            f"{kind_of(it['name'])} {it['busy'] * 100:.0f}+{it['queued'] * 100:.0f}"
+            f"@{it['wakeups_per_s'] / 1e3:.1f}"
             for it in report["threads"][process][: 10 if process == "load" else 7]
             if it["busy"] >= 0.04
         )
