@@ -477,13 +477,10 @@ impl AccountTable {
         self.pages[number as usize / PAGE_ROWS].row(number as usize % PAGE_ROWS, &self.alarm)
     }
 
-    /// Each row's ID and last record. Nothing is checked, so they may serve only for prefetching.
-    pub fn last_records(
-        &self,
-        numbers: &[Option<RowNumber>],
-    ) -> impl Iterator<Item = (AccountId, ArchiveOffset)> {
-        let rows = numbers.iter().filter_map(|it| it.map(|number| self.unchecked_row(number)));
-        rows.map(|it| (it.id, it.last_record))
+    /// Nothing is checked, so the row may serve only for prefetching.
+    #[inline]
+    pub fn peek(&self, number: RowNumber) -> &Row {
+        self.unchecked_row(number)
     }
 
     /// The row of the account before which this many were opened.

@@ -3,18 +3,49 @@
 //! A miss of the cache costs as much as hundreds of instructions, and a payment has dozens. So each pass first
 //! asks for what all its requests will touch, and the misses overlap.
 
+use model::MemberId;
 use prefetch_index::prefetch_index;
 
+use crate::positions::by_member::ByMember;
+
 const LINE: usize = 64;
+/// The processor notices a longer series of writes, and fetches the rest by itself.
+const ROOM_MAX: usize = 4096;
 
 /// Begins to load the value into the cache, and does not wait for it.
 #[inline(always)]
 pub(crate) fn prefetch<T>(value: &T) {
-    // The library takes a place in a slice, which may lie outside it. That lets it reach any byte.
-    let bytes: &[u8] = &[];
-    let first = std::ptr::from_ref(value).addr().wrapping_sub(bytes.as_ptr().addr());
+    let first = std::ptr::from_ref(value).addr();
     let span = size_of::<T>().saturating_sub(align_of::<T>().min(LINE));
     for line in 0..=span.div_ceil(LINE) {
-        prefetch_index(bytes, first.wrapping_add(span.min(line * LINE)));
+        prefetch_address(first.wrapping_add(span.min(line * LINE)));
+    }
+}
+
+/// The same for the room into which the list's next items will go, as far as it has room for that many.
+///
+/// A write to memory that is not in the cache does not stop the processor at once. But writes complete in
+/// order, so a few of them soon hold up all the others.
+#[inline]
+pub(crate) fn prefetch_room<T>(list: &Vec<T>, items: usize) {
+    let first = list.as_ptr_range().end.addr();
+    let len = items.min(list.capacity() - list.len()) * size_of::<T>();
+    (first & !(LINE - 1)..first + len.min(ROOM_MAX)).step_by(LINE).for_each(prefetch_address);
+}
+
+#[inline(always)]
+pub(crate) fn prefetch_address(address: usize) {
+    // The library takes a place in a slice, which may lie outside it. That lets it reach any byte.
+    let bytes: &[u8] = &[];
+    prefetch_index(bytes, address.wrapping_sub(bytes.as_ptr().addr()));
+}
+
+impl<T> ByMember<T> {
+    #[inline]
+    pub fn prefetch(&self, member: MemberId) {
+        if let Some((key, entry)) = self.guess(member) {
+            prefetch(key);
+            prefetch(entry);
+        }
     }
 }

@@ -23,7 +23,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::books::account_table::Alarm;
-use crate::books::cache::prefetch;
+use crate::books::cache::{prefetch, prefetch_room};
 use crate::{DecisionNotice, Epoch};
 
 const PAGE_LEN: usize = 256;
@@ -112,6 +112,13 @@ impl<T: Remembered> DedupWindow<T> {
             self.newer.first_slot(id).into_iter().for_each(prefetch);
             self.older.first_slot(id).into_iter().for_each(prefetch);
         }
+    }
+
+    /// Brings in all that [`Self::push`] will write for these keys.
+    #[inline]
+    pub fn prefetch_for_pushing(&self, ids: impl Iterator<Item = T::Key>) {
+        let count = ids.filter_map(|id| self.newer.first_slot(id)).map(prefetch).count();
+        prefetch_room(&self.newer.decisions.last_page, count);
     }
 
     /// Brings in the decisions that these lookups will find. Call it a while after [`Self::prefetch`].

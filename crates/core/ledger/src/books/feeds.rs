@@ -14,6 +14,7 @@ use model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::books::cache::prefetch_address;
 use crate::books::new_records::NewRecords;
 use crate::positions::by_member::ByMember;
 
@@ -23,6 +24,15 @@ pub(crate) struct Feeds(pub(crate) ByMember<Index>);
 impl Feeds {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Fetches the end of the list to which the member's next item is added. Call it a while after the
+    /// member's index has been prefetched.
+    #[inline]
+    pub fn prefetch_roots(&self, member: MemberId) {
+        if let Some((_, index)) = self.0.guess(member) {
+            prefetch_address(index.roots.as_ptr_range().end.addr());
+        }
     }
 
     /// Writes the posting with its feed checksum, and any index records that it completes. Returns

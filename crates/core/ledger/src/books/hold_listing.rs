@@ -162,7 +162,7 @@ mod tests {
         }
         for it in numbers.map(transfer) {
             books.open_hold((Timestamp(9), it.id), &PaymentStep::from(it).payment, owner(it.debit));
-            books.reserve_room(it.credit, it.id, it.amount);
+            books.reserve_room((it.credit, None), it.id, it.amount);
         }
         partition
     }
@@ -242,7 +242,7 @@ mod tests {
                 partition.books.release_hold((Timestamp(9), it.id)).unwrap();
                 partition.books.release_room(it.credit, it.id);
                 let id = TransferId(!it.id.0);
-                partition.books.reserve_room(it.credit, id, it.amount);
+                partition.books.reserve_room((it.credit, None), id, it.amount);
             }
             assert_eq!(scan.run().page, expected);
         }

@@ -157,6 +157,11 @@ impl Holds {
         self.open = holds.into_iter().map(entry).collect();
     }
 
+    #[inline]
+    pub fn prefetch_sums(&self, member: MemberId) {
+        self.members.0.prefetch(member);
+    }
+
     pub fn payers(&self) -> impl Iterator<Item = MemberId> {
         self.members.sorted().into_keys()
     }
@@ -351,9 +356,20 @@ impl Books {
 
     /// For a hold that will be ended, a while after its slot.
     pub(crate) fn prefetch_hold(&self, key: HoldKey) {
-        let HoldIndex { rows, expiries, .. } = &self.hold_index;
+        let HoldIndex { rows, expiries, payers, .. } = &self.hold_index;
         if let Some(place) = rows.prefetch_row(&self.state.payments.holds.open, key) {
             expiries.prefetch(place);
+            payers.prefetch(place);
+        }
+    }
+
+    /// For this many holds that will be opened, besides those that take the place of one that has just ended.
+    pub(crate) fn prefetch_room_for_holds(&self, count: usize) {
+        let HoldIndex { rows, expiries, payers, .. } = &self.hold_index;
+        for place in rows.next_places().take(count) {
+            self.state.payments.holds.open.prefetch(place);
+            expiries.prefetch(place);
+            payers.prefetch(place);
         }
     }
 }

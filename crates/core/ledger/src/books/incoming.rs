@@ -12,7 +12,7 @@ use model::{Account, AccountId, Amount, DeclineReason, MemberId, OpenHold, Rules
 use serde::{Deserialize, Serialize};
 
 use crate::Books;
-use crate::books::account_table::AccountTable;
+use crate::books::account_table::{AccountTable, RowNumber};
 use crate::books::holds::AccountSums;
 use crate::books::shared_rows::{RowIndex, RowOwners, SharedRows};
 
@@ -91,12 +91,18 @@ impl Books {
         self.state.incoming.as_ref().map(own).unwrap_or_default()
     }
 
-    /// A hold's legs to one account share one reservation, so this may be repeated.
-    pub(crate) fn reserve_room(&mut self, account: AccountId, hold: TransferId, sum: Amount) {
+    /// A hold's legs to one account share one reservation, so this may be repeated. The row is a guess.
+    pub(crate) fn reserve_room(
+        &mut self,
+        (account, row): (AccountId, Option<RowNumber>),
+        hold: TransferId,
+        sum: Amount,
+    ) {
         self.release_room(account, hold);
         if let Some(Incoming(all)) = &mut self.state.incoming {
             let place = self.incoming_index.rows.insert(all, (account, hold), sum);
-            self.incoming_index.payees.set(place, self.accounts.get(account).map(|row| row.member));
+            let row = self.accounts.confirm(row, account);
+            self.incoming_index.payees.set(place, row.map(|row| self.accounts.row(row).member));
             self.incoming_index.sums.add(account, sum);
         }
     }
@@ -120,8 +126,19 @@ impl Books {
 
     /// For one that will be released, a while after its slot.
     pub(crate) fn prefetch_reservation(&self, account: AccountId, hold: TransferId) {
-        if let Some(Incoming(all)) = &self.state.incoming {
-            self.incoming_index.rows.prefetch_row(all, (account, hold));
+        if let Some(Incoming(all)) = &self.state.incoming
+            && let Some(place) = self.incoming_index.rows.prefetch_row(all, (account, hold))
+        {
+            self.incoming_index.payees.prefetch(place);
+        }
+    }
+
+    /// For this many reservations that will be made.
+    pub(crate) fn prefetch_room_for_reservations(&self, count: usize) {
+        let Some(Incoming(all)) = &self.state.incoming else { return };
+        for place in self.incoming_index.rows.next_places().take(count) {
+            all.prefetch(place);
+            self.incoming_index.payees.prefetch(place);
         }
     }
 

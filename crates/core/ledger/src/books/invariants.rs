@@ -119,7 +119,7 @@ mod tests {
             "all balances and the issuer's add up to zero"
         );
         assert_eq!(
-            broken_by(|books| books.reserve_room(account(2), TransferId(1), Amount::MAX)),
+            broken_by(|books| books.reserve_room((account(2), None), TransferId(1), Amount::MAX)),
             "only an open hold reserves room"
         );
         assert_eq!(

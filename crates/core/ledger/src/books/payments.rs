@@ -98,13 +98,14 @@ impl Books {
 
     /// Warms the CPU's cache with what [`Self::recent_step`] reads for these keys.
     pub fn prefetch_steps(&self, keys: impl Iterator<Item = StepKey> + Clone) {
-        self.prefetch_slots_of_steps(keys.clone());
+        keys.clone().for_each(|key| self.prefetch_slots_of_step(key));
         self.state.payments.window.prefetch_decisions(keys);
     }
 
-    pub(crate) fn prefetch_slots_of_steps(&self, keys: impl Iterator<Item = StepKey> + Clone) {
-        self.prefetch_ids(keys.clone().filter(|key| key.number == 0).map(|key| key.id));
-        self.state.payments.window.prefetch(keys);
+    #[inline]
+    pub(crate) fn prefetch_slots_of_step(&self, key: StepKey) {
+        self.prefetch_ids((key.number == 0).then_some(key.id).into_iter());
+        self.state.payments.window.prefetch(std::iter::once(key));
     }
 
     /// Runs once an epoch has written its last record, and has switched the rules if it does.

@@ -9,12 +9,14 @@
 
 use std::fmt;
 use std::hash::Hash;
-use std::sync::Arc;
 
 use model::MemberId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+// Changing a page behind the standard library's `Arc` takes an atomic operation, which waits for every earlier
+// write. This one has no weak references, so it only reads the count.
+use triomphe::Arc;
 
-use crate::books::cache::prefetch;
+use crate::books::cache::{prefetch, prefetch_address};
 use crate::books::checked_table::CheckedTable;
 
 const PAGE_ROWS: usize = u32::BITS as usize;
@@ -81,12 +83,23 @@ impl<K: Copy + Ord, V: Copy> SharedRows<K, V> {
 
     #[cold]
     fn add_page(&mut self, filler: (K, V)) {
-        self.pages.push(Page { rows: Aligned([filler; PAGE_ROWS]).into(), used: 0 });
+        self.pages.push(Page { rows: Arc::new(Aligned([filler; PAGE_ROWS])), used: 0 });
     }
 
     #[cfg(test)]
     pub fn get_to_corrupt(&mut self, place: usize) -> &mut (K, V) {
         &mut Arc::make_mut(&mut self.pages[place / PAGE_ROWS].rows).0[place % PAGE_ROWS]
+    }
+}
+
+impl<K, V> SharedRows<K, V> {
+    /// Fetches the row, and the page's count of references, which whoever takes this place next will read.
+    #[inline]
+    pub fn prefetch(&self, place: usize) {
+        if let Some(page) = self.pages.get(place / PAGE_ROWS) {
+            prefetch(&page.rows.0[place % PAGE_ROWS]);
+            prefetch_address(page.rows.heap_ptr().addr());
+        }
     }
 }
 
@@ -164,8 +177,14 @@ impl RowIndex {
     #[inline]
     pub fn prefetch_row<K: Hash, V>(&self, rows: &SharedRows<K, V>, key: K) -> Option<usize> {
         let place = self.places.guess(self.places.key_for(&key))? as usize;
-        prefetch(&rows.pages.get(place / PAGE_ROWS)?.rows.0[place % PAGE_ROWS]);
+        rows.prefetch(place);
         Some(place)
+    }
+
+    /// The places that the next insertions will take, unless a removal frees another first.
+    #[inline]
+    pub fn next_places(&self) -> impl Iterator<Item = usize> {
+        self.free.iter().rev().map(|&place| place as usize)
     }
 }
 
@@ -186,6 +205,11 @@ impl RowOwners {
             self.0.resize(place / PAGE_ROWS + 1, [None; PAGE_ROWS]);
         }
         self.0.as_flattened_mut()[place] = owner;
+    }
+
+    #[inline]
+    pub fn prefetch(&self, place: usize) {
+        self.0.as_flattened().get(place).into_iter().for_each(prefetch);
     }
 
     /// The member's own rows. They share their pages with `rows`, so this visits and copies none of them.

@@ -45,14 +45,21 @@ struct Run {
 }
 
 impl SkipLinks {
-    /// Brings the runs of these accounts, each given with its last record, into the CPU's cache.
-    pub fn prefetch(&self, accounts: impl Iterator<Item = (AccountId, ArchiveOffset)>) {
-        let mut busy = Vec::with_capacity(accounts.size_hint().1.unwrap_or(0));
-        busy.extend(accounts.filter(|it| it.1 >= self.older.since).map(|it| it.0));
-        for Stretch { runs, .. } in [&self.newer, &self.older] {
-            busy.iter().for_each(|&account| runs.prefetch_slot(account));
-            busy.iter().for_each(|&account| runs.prefetch_run(account));
-        }
+    /// Whether an account with this last record has posted lately enough to have a run.
+    #[inline]
+    pub fn may_have_run(&self, last_record: ArchiveOffset) -> bool {
+        last_record >= self.older.since
+    }
+
+    #[inline]
+    pub fn prefetch_slots(&self, account: AccountId) {
+        [&self.newer, &self.older].iter().for_each(|it| it.runs.prefetch_slot(account));
+    }
+
+    /// Call it a while after [`Self::prefetch_slots`].
+    #[inline]
+    pub fn prefetch_runs(&self, account: AccountId) {
+        [&self.newer, &self.older].iter().for_each(|it| it.runs.prefetch_run(account));
     }
 
     /// Notes a posting that is about to be written `here`, and returns its

@@ -6,15 +6,33 @@
 //!
 //! Invariant: no outcome depends on what is prefetched.
 
-use model::StepKey;
+use model::{PaymentStep, StepAction, StepKey};
+use smallvec::SmallVec;
 
 use crate::books::account_table::RowNumber;
+use crate::books::cache::prefetch;
 use crate::messages::Requests;
 use crate::passes::transfers::CreditRows;
 use crate::{Books, Command, Entry, StepRequest};
 
+/// What a pass will probably write for an account.
+#[derive(Clone, Copy, PartialEq)]
+enum Item {
+    Posting,
+    Notice,
+}
+
+impl Item {
+    fn of(step: &PaymentStep) -> Self {
+        match step.action {
+            StepAction::Hold(..) | StepAction::Void(_) => Self::Notice,
+            _ => Self::Posting,
+        }
+    }
+}
+
 impl Books {
-    /// Begins the first pass. The third still finds most of this in the cache.
+    /// Begins the first pass.
     pub(crate) fn find_credits(&self, requests: &[&Requests]) -> CreditRows {
         let ids = requests.iter().flat_map(|it| &it.ids).map(|it| it.transfer.id);
         self.prefetch_ids(ids.clone());
@@ -24,28 +42,34 @@ impl Books {
         CreditRows { transfers: self.accounts.find_all(credits), legs: self.find_legs(requests) }
     }
 
-    /// It also fetches each step's key and its basis, and each leg's reservation.
+    /// It also fetches each step's key and its basis, and the room that each leg has reserved or needs.
     fn find_legs(&self, requests: &[&Requests]) -> Vec<Option<RowNumber>> {
         let steps = requests.iter().filter_map(|it| it.steps.as_deref());
         if steps.clone().next().is_none() {
             return Vec::new();
         }
-        let legs = steps.clone().flat_map(|it| &it.legs);
-        let legs = legs.filter_map(|request| Some((request.leg()?.credit, &request.step)));
-        let credits = legs.clone().map(|(credit, _)| credit);
-        let keys = steps.flat_map(|it| &it.keys);
-        let basis_of = |StepRequest { step, basis, .. }: &StepRequest| {
-            Some(StepKey { number: basis.as_ref()?.number, id: step.payment.id })
-        };
-        self.prefetch_slots_of_steps(keys.clone().map(|request| request.step.key()));
-        self.prefetch_slots_of_steps(keys.clone().filter_map(basis_of));
-        self.prefetch_reserved_room(credits.clone());
-        legs.clone().for_each(|(to, step)| self.prefetch_slot_of_reservation(to, step.payment.id));
-        let rows = self.accounts.find_all(credits);
-        self.state.payments.window.prefetch_decisions(keys.filter_map(basis_of));
-        for (credit, step) in legs.filter(|(_, step)| step.ends_a_hold()) {
-            self.prefetch_reservation(credit, step.payment.id);
+        let (mut bases, mut credits, mut posts) = (Few::new(), Few::new(), Few::new());
+        for StepRequest { step, basis, .. } in steps.clone().flat_map(|it| &it.keys) {
+            self.prefetch_slots_of_step(step.key());
+            if let Some(basis) = basis {
+                let key = StepKey { number: basis.number, id: step.payment.id };
+                self.prefetch_slots_of_step(key);
+                bases.push(key);
+            }
         }
+        for request in steps.flat_map(|it| &it.legs) {
+            let Some(credit) = request.leg().map(|leg| leg.credit) else { continue };
+            credits.push(credit);
+            if matches!(request.step.action, StepAction::Post) {
+                self.prefetch_slot_of_reservation(credit, request.step.payment.id);
+                posts.push((credit, &request.step.payment.id));
+            } else {
+                self.prefetch_reserved_room(std::iter::once(credit));
+            }
+        }
+        let rows = self.accounts.find_all(credits.iter().copied());
+        self.state.payments.window.prefetch_decisions(bases.iter().copied());
+        posts.iter().for_each(|&(credit, &hold)| self.prefetch_reservation(credit, hold));
         rows
     }
 
@@ -55,39 +79,96 @@ impl Books {
         let debits = own.map(|it| it.transfer.debit);
         self.prefetch_held(debits.clone());
         let rows = self.accounts.find_all(debits);
-        self.state.skip_links.prefetch(self.accounts.last_records(&rows));
+        self.prefetch_for_booking(rows.iter().map(|&row| (row, Item::Posting)), false);
         rows
     }
 
     /// Likewise for each step, with its hold.
     pub(crate) fn find_payers(&self, entry: &Entry) -> Vec<Option<RowNumber>> {
-        let steps = entry.commands.iter().filter_map(Command::step);
-        if steps.clone().next().is_none() {
-            return Vec::new();
-        }
-        let payers = steps.clone().map(|request| request.step.payment.debit);
-        self.prefetch_held(payers.clone());
-        for StepRequest { step, basis, .. } in steps.clone() {
-            let expires = step.expires_if_held_at(self.time()).or(basis.and_then(|it| it.expires));
-            expires
-                .into_iter()
-                .for_each(|time| self.prefetch_slot_of_hold((time, step.payment.id)));
-        }
-        let rows = self.accounts.find_all(payers);
-        for StepRequest { step, basis, .. } in steps {
-            if let Some(expires) = basis.and_then(|basis| basis.expires) {
-                self.prefetch_hold((expires, step.payment.id));
+        let (mut payers, mut items, mut endings) = (Few::new(), Few::new(), Few::new());
+        let mut new_holds = 0_usize;
+        for StepRequest { step, basis, .. } in entry.commands.iter().filter_map(Command::step) {
+            payers.push(step.payment.debit);
+            items.push(Item::of(step));
+            if let Some(expires) = step.expires_if_held_at(self.time()) {
+                self.prefetch_slot_of_hold((expires, step.payment.id));
+                new_holds += 1;
+            } else if let Some(expires) = basis.and_then(|it| it.expires) {
+                self.prefetch_slot_of_hold((expires, step.payment.id));
+                endings.push((expires, &step.payment.id));
             }
         }
-        self.state.skip_links.prefetch(self.accounts.last_records(&rows));
+        if payers.is_empty() {
+            return Vec::new();
+        }
+        self.prefetch_held(payers.iter().copied());
+        self.prefetch_room_for_holds(new_holds.saturating_sub(endings.len()));
+        let rows = self.accounts.find_all(payers.iter().copied());
+        endings.iter().for_each(|&(expires, &id)| self.prefetch_hold((expires, id)));
+        self.prefetch_for_booking(rows.iter().copied().zip(items.iter().copied()), true);
         rows
     }
 
-    /// The other partitions' passes have driven some of what the first pass fetched out of the cache.
+    /// The other partitions' passes have driven much of what the first pass fetched out of the cache.
     pub(crate) fn prefetch_for_third_pass(&self, requests: &[&Requests], rows: &CreditRows) {
-        self.prefetch_ids(requests.iter().flat_map(|it| &it.ids).map(|it| it.transfer.id));
-        for rows in [&rows.transfers, &rows.legs] {
-            self.state.skip_links.prefetch(self.accounts.last_records(rows));
+        for &row in rows.transfers.iter().chain(&rows.legs).flatten() {
+            prefetch(self.accounts.peek(row));
         }
+        let ids = requests.iter().flat_map(|it| &it.ids).map(|it| it.transfer.id);
+        self.state.dedup_window.prefetch_for_pushing(ids);
+        let steps = requests.iter().filter_map(|it| it.steps.as_deref());
+        let (mut items, mut endings) = (Few::new(), Few::new());
+        for request in steps.clone().flat_map(|it| &it.legs) {
+            let (step, Some(leg)) = (&request.step, request.leg()) else { continue };
+            items.push(Item::of(step));
+            self.prefetch_slot_of_reservation(leg.credit, step.payment.id);
+            self.prefetch_reserved_room(std::iter::once(leg.credit));
+            if step.ends_a_hold() {
+                endings.push((leg.credit, &step.payment.id));
+            }
+        }
+        self.prefetch_room_for_reservations((items.len() - endings.len()).min(FEW / 4));
+        let keys = steps.flat_map(|it| &it.keys).map(|it| it.step.key());
+        self.state.payments.window.prefetch_for_pushing(keys);
+        endings.iter().for_each(|&(credit, &hold)| self.prefetch_reservation(credit, hold));
+        let transfers = rows.transfers.iter().map(|&row| (row, Item::Posting));
+        let legs = rows.legs.iter().copied().zip(items.iter().copied());
+        self.prefetch_for_booking(transfers.chain(legs), false);
+    }
+
+    /// Fetches the sums, feeds and skip links that these accounts' postings and notices will change.
+    fn prefetch_for_booking(
+        &self,
+        rows: impl Iterator<Item = (Option<RowNumber>, Item)>,
+        are_payers_of_steps: bool,
+    ) {
+        let state = &self.state;
+        let (mut members, mut busy) = (Few::new(), Few::new());
+        rows.for_each(|(row, item)| {
+            let Some(row) = row.map(|row| self.accounts.peek(row)) else { return };
+            if item == Item::Posting && state.skip_links.may_have_run(row.last_record) {
+                state.skip_links.prefetch_slots(row.id);
+                busy.push(row.id);
+            }
+            // In a long pass most members come more than once, so fetching all of them would cost more than it saves.
+            if members.len() == FEW {
+                return;
+            }
+            members.push(row.member);
+            state.feeds.0.prefetch(row.member);
+            if are_payers_of_steps {
+                state.payments.holds.prefetch_sums(row.member);
+            }
+            if item == Item::Posting {
+                state.positions.members.prefetch(row.member);
+                state.payments.running_totals.members.prefetch(row.member);
+            }
+        });
+        members.iter().for_each(|&member| state.feeds.prefetch_roots(member));
+        busy.iter().for_each(|&account| state.skip_links.prefetch_runs(account));
     }
 }
+
+/// A list that is usually short enough to lie on the stack, which is always in the cache.
+type Few<T> = SmallVec<[T; FEW]>;
+const FEW: usize = 128;

@@ -474,7 +474,7 @@ impl Books {
             self.release_room(account, step.payment.id);
         } else if outcome == StepOutcome::Held {
             let sum = step.payment.legs.total_to(account).ok_or(Divergence::Message)?;
-            self.reserve_room(account, step.payment.id, sum);
+            self.reserve_room((account, leg_rows[place]), step.payment.id, sum);
         }
         match outcome {
             StepOutcome::Settled => {

@@ -24,10 +24,7 @@ impl<T: Default> ByMember<T> {
     /// The member's entry, which is added if there is none.
     #[inline]
     pub fn of(&mut self, member: MemberId) -> &mut T {
-        let hint = self.hints.get(usize::from(member.get()) % HINTS).map(|&it| usize::from(it));
-        let place =
-            hint.filter(|&it| self.map.get_index(it).is_some_and(|(&key, _)| key == member));
-        let place = place.unwrap_or_else(|| self.find(member));
+        let place = self.hinted_place(member).unwrap_or_else(|| self.find(member));
         &mut self.map[place]
     }
 
@@ -39,6 +36,29 @@ impl<T: Default> ByMember<T> {
         self.hints.resize(HINTS, 0);
         self.hints[usize::from(member.get()) % HINTS] = place as u16;
         place
+    }
+}
+
+impl<T> ByMember<T> {
+    #[inline]
+    pub fn get(&self, member: &MemberId) -> Option<&T> {
+        self.hinted_place(*member).map(|place| &self.map[place]).or_else(|| self.map.get(member))
+    }
+
+    /// The entry that is probably the member's, with its key. It reads neither, so it serves for prefetching.
+    #[inline]
+    pub fn guess(&self, member: MemberId) -> Option<(&MemberId, &T)> {
+        self.map.get_index(self.hint(member)?)
+    }
+
+    #[inline]
+    fn hinted_place(&self, member: MemberId) -> Option<usize> {
+        self.hint(member).filter(|&it| self.map.get_index(it).is_some_and(|it| *it.0 == member))
+    }
+
+    #[inline]
+    fn hint(&self, member: MemberId) -> Option<usize> {
+        self.hints.get(usize::from(member.get()) % HINTS).map(|&it| usize::from(it))
     }
 }
 
