@@ -32,6 +32,10 @@ fn account(index: u64) -> AccountId {
     (0x5123_4567_89ab_cdef + index).try_into().unwrap()
 }
 
+fn time_of(epoch: u64) -> Timestamp {
+    Timestamp(1_800_000_000_000 + 3 * epoch)
+}
+
 struct Node {
     executors: Vec<Box<Executor>>,
     epoch: u64,
@@ -48,7 +52,7 @@ impl Node {
         let payloads = Vec::from_iter(self.executors.iter().zip(commands).map(|(executor, commands)| {
             let receipts = (executor.receipted().0 + 1..).map_while(|it| executor.receipt(Epoch(it)));
             let receipts = if is_tick { receipts.collect() } else { Vec::new() };
-            let (time, mut payload) = (Timestamp(1_800_000_000_000 + 3 * epoch), Vec::new());
+            let (time, mut payload) = (time_of(epoch), Vec::new());
             Entry { epoch: Epoch(epoch), time, commands, receipts }.pack(&mut payload);
             payload
         }));
@@ -185,6 +189,8 @@ fn main() {
         node.set_caps();
     }
     node.events.clear();
+    #[cfg(feature = "audience")]
+    node.executors.iter_mut().for_each(|it| it.set_audience(Audience::Only(1)));
 
     // A payee answers after 1 to 100 of these, which is 21.5 on average.
     let unit_of_lag = open as f64 / per_epoch as f64 / 21.5;
@@ -224,6 +230,11 @@ fn main() {
             let step = if matches!(shape, "plain" | "payroll") { transfer.into() } else { random.hold(transfer) };
             let (origin, absent_below) = call(transfer.id, &mut random);
             let request = StepRequest { step, origin, absent_below, basis: None };
+            if step.as_transfer().is_none() {
+                let lag = 1 + (unit_of_lag * random.heavy_tailed(100.0)) as u64;
+                let hold = StepDecision { step, outcome: StepOutcome::Held, time: time_of(node.epoch + 1) };
+                due.entry(round + if alternates { half_period } else { lag }).or_default().push(hold)
+            }
             commands[log_of(&request)].push(match shape {
                 // A gateway logs a batch with one payer as a chain. Every other one here is as if it had several.
                 "payroll" if round % 2 == 0 => request.into_command(row > 0).into_ordered(),
@@ -236,12 +247,7 @@ fn main() {
         times.extend(is_measured.then_some(time));
         for event in node.events.drain(..) {
             match event {
-                Event::StepDecided(_, hold) if hold.outcome == StepOutcome::Held => {
-                    let lag = 1 + (unit_of_lag * random.heavy_tailed(100.0)) as u64;
-                    let hold = StepDecision { step: hold.step, outcome: hold.outcome, time: hold.time };
-                    due.entry(round + if alternates { half_period } else { lag }).or_default().push(hold)
-                }
-                Event::StepDecided(_, post) if post.outcome == StepOutcome::Settled => {}
+                Event::StepDecided(_, it) if matches!(it.outcome, StepOutcome::Held | StepOutcome::Settled) => {}
                 Event::Decided(_, decision) if decision.outcome == Outcome::Settled => {}
                 other => panic!("{other:?}"),
             }

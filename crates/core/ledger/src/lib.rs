@@ -23,7 +23,7 @@
 //! | `passes` | The rules that decide transfers and payments, atomically across partitions. Start here |
 //! | `books` | Accounts, holds, recent decisions and postings |
 //! | `answers`, `intent` | What senders were told, which a disaster recovery must not contradict |
-//! | `command` | A partition's inputs and outputs |
+//! | `command`, `audience` | A partition's inputs and outputs, and who hears those |
 //! | `messages` | What the partitions send each other, and the receipts that log it |
 //! | `request` | What a gateway asks for |
 //! | `intent_key` | The name by which a recovery knows a request |
@@ -33,6 +33,7 @@
 
 mod admin;
 mod answers;
+mod audience;
 mod books;
 mod command;
 mod divergence;
@@ -58,6 +59,7 @@ pub use admin::Admin;
 pub use admin::after_loss::AfterLoss;
 pub use admin::audit_log::AuditLog;
 pub use answers::{Answers, Told};
+pub use audience::Audience;
 pub use books::Books;
 pub use books::directory::{AccountsCursor, AccountsPage};
 pub use books::hold_listing::{HoldsCursor, HoldsFound, HoldsPage, HoldsRequest, HoldsScan};

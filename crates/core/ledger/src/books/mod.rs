@@ -70,7 +70,7 @@ use crate::books::pause::Pause;
 use crate::books::payments::Payments;
 use crate::books::skip_links::SkipLinks;
 use crate::positions::Positions;
-use crate::{DecisionNotice, Epoch, ExecutionDigest, Uploaded, Watermark};
+use crate::{Audience, DecisionNotice, Epoch, ExecutionDigest, Uploaded, Watermark};
 
 /// All that the passes may read and change.
 #[derive(Debug)]
@@ -82,6 +82,10 @@ pub struct Books {
     pub(crate) directory: Directory,
     pub(crate) mandates: Mandates,
     pub(crate) answers: BindingAnswers,
+    /// Who hears the decisions of the running pass.
+    pub(crate) audience: Audience,
+    /// How many decisions have had no answer, because their calls were outside the audience.
+    pub(crate) unheard: usize,
     pub(crate) records: NewRecords,
 }
 
@@ -169,6 +173,8 @@ impl Books {
             directory: Directory::of(&accounts),
             mandates: Mandates::default(),
             answers: BindingAnswers::default(),
+            audience: Audience::Everybody,
+            unheard: 0,
             hold_index: HoldIndex::of(&state.payments.holds),
             incoming_index: state
                 .incoming

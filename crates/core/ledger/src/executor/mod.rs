@@ -39,7 +39,7 @@ use crate::passes::pool::Resolution;
 use crate::passes::routes::{self, Routes};
 use crate::passes::transfers::CreditRows;
 use crate::{
-    AfterLoss, Answers, AuditLog, Divergence, Entry, Epoch, Event, ExecutionDigest, Partition,
+    AfterLoss, Answers, Audience, AuditLog, Divergence, Entry, Epoch, Event, ExecutionDigest, Partition,
     PassMessage, Receipt, Step,
 };
 
@@ -60,6 +60,7 @@ pub struct Executor {
     logged: Epoch,
     receipted: Epoch,
     stable: Epoch,
+    audience: Audience,
     /// It is raised if a message for another node is corrupt.
     alarm: Alarm,
     #[cfg(feature = "simulation")]
@@ -102,6 +103,7 @@ impl Executor {
             logged: epoch,
             receipted: epoch,
             stable: epoch,
+            audience: Audience::Everybody,
             alarm: Alarm::default(),
             #[cfg(feature = "simulation")]
             corrupts_next_verdict: false,
@@ -170,6 +172,16 @@ impl Executor {
     /// a later one.
     pub fn note_answers(&mut self, epoch: Epoch, answers: Arc<Answers>) {
         self.answers.push((epoch, answers));
+    }
+
+    /// From now on, [`Self::advance`] may leave out the decisions of calls outside this audience.
+    pub fn set_audience(&mut self, audience: Audience) {
+        self.audience = audience;
+    }
+
+    /// How many decisions it has left out since the last call.
+    pub fn take_unheard(&mut self) -> usize {
+        std::mem::take(&mut self.partition.books.unheard)
     }
 
     /// Takes the log's next committed entry.
@@ -311,8 +323,11 @@ impl Executor {
             let Some(received) = self.inbox.complete(Phase::Votes) else {
                 return Ok(Advance::Blocked);
             };
-            let first_event = events.len();
-            let verdicts = self.partition.books.decide(entry, routes, &received.votes(), events)?;
+            let (first_event, books) = (events.len(), &mut self.partition.books);
+            // The audit log learns the outcomes of an operator's requests from their answers.
+            let is_audited = !books.mandates.by_origin.is_empty();
+            books.audience = if is_audited { Audience::Everybody } else { self.audience };
+            let verdicts = books.decide(entry, routes, &received.votes(), events)?;
             sealed.check().and(received.check(me, entry.epoch, Phase::Votes))?;
             self.send(verdicts.into_iter().map(Body::Verdicts));
             // The verdicts have their checksums by now, so no moment is left in which one could change.

@@ -75,7 +75,7 @@ impl Books {
         } else if is_settled {
             self.accounts.explain(transfer.debit, -transfer.amount.signed());
         }
-        Some(outcome.map_or(0, |outcome| {
+        Some(outcome.filter(|_| self.audience.has(origin)).map_or(0, |outcome| {
             let decision = Decision { transfer, outcome, time: self.time() };
             DecisionNotice { decision, origin: Some(origin) }.check_value()
         }))
@@ -84,7 +84,7 @@ impl Books {
     /// Likewise for a step. Its home is computed again, because any other would take its key for new.
     fn recount_step(
         &mut self,
-        &StepRequest { step, origin, .. }: &StepRequest,
+        &StepRequest { ref step, origin, .. }: &StepRequest,
         route: &StepRoute,
         unread: &mut [Unread],
     ) -> Option<u64> {
@@ -92,7 +92,7 @@ impl Books {
         let outcome = *unread[placement.of_id(payment.id).index()].keys.split_off_first()?;
         if let Some(debit) = route.debit {
             let verdict = unread[debit.index()].debits.split_off_first()?;
-            (verdict.map(|it| outcome_of_first(&step, it)) == outcome).then_some(())?;
+            (verdict.map(|it| outcome_of_first(step, it)) == outcome).then_some(())?;
         }
         for (leg, to) in payment.legs.as_slice().iter().zip(route.legs()) {
             unread[to.index()].legs.split_off_first().filter(|&&it| it == outcome)?;
@@ -100,8 +100,8 @@ impl Books {
                 self.accounts.explain(payment.debit, -leg.amount.signed());
             }
         }
-        Some(outcome.map_or(0, |outcome| {
-            let decision = StepDecision { step, outcome, time: self.time() };
+        Some(outcome.filter(|_| self.audience.has(origin)).map_or(0, |outcome| {
+            let decision = StepDecision { step: *step, outcome, time: self.time() };
             check_value_of_step(&decision, Some(origin))
         }))
     }

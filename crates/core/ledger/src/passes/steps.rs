@@ -337,6 +337,10 @@ impl Books {
             verdicts[receiver.index()].steps.get_or_insert_default().legs.push(outcome);
         }
         events.push(match outcome {
+            Some(_) if !self.audience.has(origin) => {
+                self.unheard += 1;
+                return Ok(true);
+            }
             Some(outcome) => Event::StepDecided(origin, self.decision(*step, outcome).into()),
             None if is_in_turn && let Some(side) = paused => {
                 Event::Paused(origin, step.payment.id, side)

@@ -208,7 +208,6 @@ impl Books {
         events: &mut Vec<Event>,
     ) -> Result<Vec<Verdicts>, Divergence> {
         let mut verdicts = routes.empty_verdicts();
-        events.reserve(routes.transfers.len() + routes.steps.len());
         self.begin_operators_steps(entry, votes, events);
         let first_event = events.len();
         let payers = self.find_payers(entry);
@@ -308,6 +307,7 @@ impl Books {
             verdicts[credit].credits.push(outcome == Some(Outcome::Settled));
             // With one `push` the event would be built on the stack, and copying it would wait for the posting's writes.
             match outcome {
+                Some(_) if !self.audience.has(origin) => self.unheard += 1,
                 Some(outcome) => events.extend(std::iter::once_with(|| {
                     Event::Decided(origin, Decision { transfer, outcome, time })
                 })),

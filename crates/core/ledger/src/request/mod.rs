@@ -15,9 +15,16 @@ use model::{
 use serde::{Deserialize, Serialize};
 
 /// Identifies the client call that started some work, so that the answer can be routed back to it.
-/// The ledger only carries it along. It plays no part in deduplication.
+/// It plays no part in deduplication.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct CallRef(#[serde(with = "model::encoding::fixed::word")] pub u64);
+
+impl CallRef {
+    /// The number of the node whose gateway has the call.
+    pub fn gateway(self) -> u8 {
+        (self.0 >> 56) as u8
+    }
+}
 
 /// A transfer whose caller has already been authorized to make it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
