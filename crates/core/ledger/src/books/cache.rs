@@ -33,6 +33,14 @@ pub(crate) fn prefetch_room<T>(list: &Vec<T>, items: usize) {
     (first & !(LINE - 1)..first + len.min(ROOM_MAX)).step_by(LINE).for_each(prefetch_address);
 }
 
+/// An empty list with room for this many items, which is on its way into the cache.
+#[inline]
+pub(crate) fn list_to_fill<T>(len: usize) -> Vec<T> {
+    let list = Vec::with_capacity(len);
+    prefetch_room(&list, len);
+    list
+}
+
 #[inline(always)]
 pub(crate) fn prefetch_address(address: usize) {
     // The library takes a place in a slice, which may lie outside it. That lets it reach any byte.

@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 
 use model::{PartitionId, Rules, Timestamp};
+use smallvec::SmallVec;
 
 use crate::epoch::Phase;
 use crate::messages::consumed::Consumed;
@@ -61,7 +62,7 @@ impl Received {
     pub fn foreign(&self, me: PartitionId) -> impl Iterator<Item = (PartitionId, &SharedBody)> {
         let of_phase = |phase| (0..).map(PartitionId).zip(self.in_phase(phase));
         let all = Phase::ALL.into_iter().flat_map(of_phase);
-        all.filter(move |&(sender, body)| sender != me && matches!(body, SharedBody::Full(_)))
+        all.filter(move |&(sender, body)| sender != me && matches!(body, SharedBody::Full(..)))
     }
 
     /// Fails if a message of this phase has changed since it was sent to partition `me`.
@@ -81,7 +82,7 @@ impl Received {
 }
 
 /// One message from each partition.
-type BySender<'a, T> = Vec<&'a T>;
+type BySender<'a, T> = SmallVec<[&'a T; 16]>;
 
 #[derive(Debug)]
 pub(crate) struct Inbox {
@@ -184,7 +185,7 @@ impl Outbox {
     }
 
     /// The verdicts for each partition, if those were the last messages to be sent.
-    pub fn latest_verdicts(&self) -> Vec<&Verdicts> {
+    pub fn latest_verdicts(&self) -> BySender<'_, Verdicts> {
         let bodies = self.steps.back().into_iter().flatten().map(|it| &*it.body);
         bodies
             .filter_map(|body| if let Body::Verdicts(it) = body { Some(it) } else { None })

@@ -31,7 +31,7 @@ use crate::executor::finished_epoch::FinishedEpoch;
 pub use crate::executor::finished_epoch::ReceiptPacking;
 use crate::executor::mailboxes::{Inbox, Outbox};
 use crate::executor::sealed_entry::SealedEntry;
-use crate::messages::Body;
+use crate::messages::Part;
 use crate::messages::consumed::Consumed;
 use crate::messages::receipt::EpochChecksums;
 use crate::messages::shared::SharedBody;
@@ -318,7 +318,8 @@ impl Executor {
             let mut votes = books.vote(entry, &requests, credit_rows)?;
             admin.add_to_votes(books, entry, &requests, &mut votes)?;
             sealed.check().and(received.check(me, entry.epoch, Phase::Requests))?;
-            self.send(votes.into_iter().map(Body::Votes));
+            drop(requests);
+            self.send(votes);
         } else {
             let Some(received) = self.inbox.complete(Phase::Votes) else {
                 return Ok(Advance::Blocked);
@@ -329,7 +330,7 @@ impl Executor {
             books.audience = if is_audited { Audience::Everybody } else { self.audience };
             let verdicts = books.decide(entry, routes, &received.votes(), events)?;
             sealed.check().and(received.check(me, entry.epoch, Phase::Votes))?;
-            self.send(verdicts.into_iter().map(Body::Verdicts));
+            self.send(verdicts);
             // The verdicts have their checksums by now, so no moment is left in which one could change.
             let RunningEpoch { sealed, routes, .. } = &self.running[0];
             let (verdicts, answers) = (self.outbox.latest_verdicts(), &events[first_event..]);
@@ -346,19 +347,19 @@ impl Executor {
         self.entries[0].check()?;
         let sealed = self.entries.pop_front().expect("it has been split");
         self.running.push_back(RunningEpoch { sealed, routes, credit_rows: CreditRows::default() });
-        self.send(requests.into_iter().map(Body::Requests));
+        self.send(requests);
         Ok(())
     }
 
-    fn send(&mut self, bodies: impl Iterator<Item = Body>) {
+    fn send(&mut self, parts: Vec<impl Part>) {
         let (me, step) = (self.partition.id(), self.sent());
         let entry = &self.running.back().expect("only a running epoch sends").sealed.entry;
         let time = if step.phase() == Phase::Requests { entry.time } else { Timestamp::default() };
-        let seal = |(receiver, body)| {
-            let body = SharedBody::from(body);
+        let seal = |(receiver, body): (_, SharedBody)| {
             body.checksum(me, receiver, step);
             PassMessage { body, time }
         };
+        let bodies = SharedBody::of_all(parts);
         let messages: Vec<_> = (0..).map(PartitionId).zip(bodies).map(seal).collect();
         self.inbox.receive(me, step, messages[me.index()].clone());
         self.outbox.push(messages);
@@ -410,6 +411,7 @@ impl Executor {
             self.stable = self.stable.max(stable);
             self.outbox.forget_through(self.stable);
         }
+        drop((requests, votes, verdicts));
         let (me, sent) = (partition.id(), self.outbox.checksum(rules, partition.id(), epoch));
         let consumed = received.checksum(rules, me, epoch);
         let traffic = sent.wrapping_sub(consumed).wrapping_sub(received.times.sum);
@@ -468,7 +470,7 @@ impl Executor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::messages::Verdicts;
+    use crate::messages::{Body, Verdicts};
     use crate::{
         ArchiveOffset, Balance, CallRef, Command, Decision, DeclineReason, Opening, Outcome,
         Placement, Request, Transfer, TransferId,

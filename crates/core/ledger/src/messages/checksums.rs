@@ -24,7 +24,7 @@ impl Body {
         let sum = terms.iter().map(check_value_of).fold(sum, Checksum::with);
         let sum = ids.iter().map(|request| request.check_value()).fold(sum, Checksum::with);
         let sum = credits.iter().map(check_value_of_transfer).fold(sum, Checksum::with);
-        let Some(StepRequests { keys, legs, positions, openings }) = steps.as_deref() else {
+        let Some(StepRequests { keys, legs, positions, openings }) = steps.as_ref() else {
             return sum.0;
         };
         let sum = sum.with(check_value_of(&(keys.len(), legs.len(), positions, openings)));
@@ -68,18 +68,18 @@ mod tests {
             credits: transfers().take(2).collect(),
             receipts: None,
             terms: Vec::new(),
-            steps: Some(StepRequests { keys, legs, ..StepRequests::default() }.into()),
+            steps: Some(StepRequests { keys, legs, ..StepRequests::default() }),
             debits: transfers()
                 .take(1)
                 .map(|transfer| Debit { transfer, credits_before: 1 })
                 .collect(),
         };
         let (keys, legs) = (vec![true, false], vec![CreditVote::Accept, CreditVote::Postpone]);
-        let steps = Some(StepVotes { keys, legs, ..StepVotes::default() }.into());
+        let steps = Some(StepVotes { keys, legs, ..StepVotes::default() });
         let votes = Votes { ids: vec![true], steps, ..Votes::default() };
         let (keys, expired) = (vec![Some(StepOutcome::Held), None], requests().take(1));
         let expired = expired.map(|request| request.step.payment).collect();
-        let steps = Some(StepVerdicts { keys, expired, ..StepVerdicts::default() }.into());
+        let steps = Some(StepVerdicts { keys, expired, ..StepVerdicts::default() });
         let verdicts = Verdicts { ids: vec![Some(Outcome::Settled)], steps, ..Verdicts::default() };
         [Body::Requests(asked), Body::Votes(votes), Body::Verdicts(verdicts)]
     }

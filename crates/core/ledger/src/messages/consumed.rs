@@ -91,7 +91,7 @@ impl Consumed {
                 0 => Body::empty(*Phase::ALL.get(header >> 1 & 3)?),
                 _ if decoder.skip(Body::WIDE_REQUESTS) => {
                     let (rest, steps) = (decoder.take().ok()?, StepRequests::read(&mut decoder)?);
-                    Body::Requests(Requests { steps: Some(steps.into()), ..rest })
+                    Body::Requests(Requests { steps: Some(steps), ..rest })
                 }
                 _ => decoder.take().ok()?,
             };
@@ -236,7 +236,7 @@ mod tests {
         let times = Times { greatest: Timestamp(128), sum: u64::MAX };
         let consumed = |kinds, copies| {
             let keys = Vec::from_iter(requests().take(kinds)).repeat(copies);
-            let steps = Some(StepRequests { keys, ..StepRequests::default() }.into());
+            let steps = Some(StepRequests { keys, ..StepRequests::default() });
             let body = Body::Requests(Requests { steps, ..Requests::default() }).into();
             Consumed { times, messages: vec![(PartitionId(1), body)] }
         };

@@ -179,7 +179,7 @@ pub(crate) struct Requests {
     /// For the admin partition: the receipts that the entry holds.
     pub receipts: Option<Box<ReceiptChecksums>>,
     #[serde(skip)]
-    pub steps: Option<Box<StepRequests>>,
+    pub steps: Option<StepRequests>,
     /// The rows of ordered batches that debit the receiver's accounts.
     #[serde(skip)]
     pub debits: Vec<Debit>,
@@ -200,7 +200,7 @@ pub(crate) struct Votes {
     /// For the admin partition: what came of the previous epoch's directives and openings.
     pub reports: Vec<Report>,
     #[serde(skip)]
-    pub steps: Option<Box<StepVotes>>,
+    pub steps: Option<StepVotes>,
     #[serde(skip)]
     pub quotes: Vec<Quote>,
     #[serde(skip)]
@@ -236,7 +236,7 @@ pub(crate) struct Verdicts {
     /// Whether each credit must be posted.
     pub credits: Vec<bool>,
     #[serde(skip)]
-    pub steps: Option<Box<StepVerdicts>>,
+    pub steps: Option<StepVerdicts>,
     #[serde(skip)]
     pub debits: Vec<Option<Outcome>>,
     #[serde(skip)]
@@ -315,33 +315,9 @@ impl Body {
 
     pub fn is_empty(&self) -> bool {
         match self {
-            Self::Requests(Requests {
-                ids,
-                credits,
-                receipts: None,
-                steps: None,
-                debits,
-                terms,
-            }) => ids.is_empty() && credits.is_empty() && debits.is_empty() && terms.is_empty(),
-            Self::Votes(Votes {
-                ids,
-                credits,
-                directives,
-                stable: None,
-                reports,
-                steps: None,
-                quotes,
-                caps: None,
-            }) => ids.len() + credits.len() + directives.len() + reports.len() + quotes.len() == 0,
-            Self::Verdicts(Verdicts {
-                ids,
-                credits,
-                steps: None,
-                debits,
-                booking: None,
-                pool: None,
-            }) => ids.is_empty() && credits.is_empty() && debits.is_empty(),
-            _ => false,
+            Self::Requests(it) => it.is_empty(),
+            Self::Votes(it) => it.is_empty(),
+            Self::Verdicts(it) => it.is_empty(),
         }
     }
 
@@ -351,9 +327,63 @@ impl Body {
     /// Its two parts, if it is encoded so. The steps have a faster codec than the derived one.
     pub fn as_wide_requests(&self) -> Option<(&Requests, &StepRequests)> {
         match self {
-            Self::Requests(it) if it.debits.is_empty() => Some((it, it.steps.as_deref()?)),
+            Self::Requests(it) if it.debits.is_empty() => Some((it, it.steps.as_ref()?)),
             _ => None,
         }
+    }
+}
+
+/// What a [`Body`] holds in one phase.
+pub(crate) trait Part {
+    const PHASE: Phase;
+
+    fn is_empty(&self) -> bool;
+
+    fn into_body(self) -> Body;
+}
+
+impl Part for Requests {
+    const PHASE: Phase = Phase::Requests;
+
+    fn is_empty(&self) -> bool {
+        let Self { ids, credits, receipts: None, steps: None, debits, terms } = self else {
+            return false;
+        };
+        ids.is_empty() && credits.is_empty() && debits.is_empty() && terms.is_empty()
+    }
+
+    fn into_body(self) -> Body {
+        Body::Requests(self)
+    }
+}
+
+impl Part for Votes {
+    const PHASE: Phase = Phase::Votes;
+
+    fn is_empty(&self) -> bool {
+        let Self { ids, credits, directives, stable: None, reports, steps: None, quotes, caps: None } = self else {
+            return false;
+        };
+        ids.len() + credits.len() + directives.len() + reports.len() + quotes.len() == 0
+    }
+
+    fn into_body(self) -> Body {
+        Body::Votes(self)
+    }
+}
+
+impl Part for Verdicts {
+    const PHASE: Phase = Phase::Verdicts;
+
+    fn is_empty(&self) -> bool {
+        let Self { ids, credits, steps: None, debits, booking: None, pool: None } = self else {
+            return false;
+        };
+        ids.is_empty() && credits.is_empty() && debits.is_empty()
+    }
+
+    fn into_body(self) -> Body {
+        Body::Verdicts(self)
     }
 }
 

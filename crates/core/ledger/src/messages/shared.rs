@@ -11,28 +11,53 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use model::{PartitionId, Rules};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::Step;
 use crate::epoch::Phase;
-use crate::messages::Body;
+use crate::messages::{Body, Part};
 
 #[derive(Clone)]
 pub(crate) enum SharedBody {
     Empty(Phase),
-    /// With its checksum, or 0 until that has been computed.
-    Full(Arc<(Body, AtomicU64)>),
+    /// The bodies that were sent together, and this one's place among them. They share one allocation, because
+    /// each of many small ones would miss the cache when it is made, and again when it is freed.
+    Full(Arc<[SummedBody]>, u16),
 }
+
+/// A body with its checksum, or with 0 until that has been computed.
+type SummedBody = (Body, AtomicU64);
 
 /// Indexed by the phase.
 static EMPTY: [Body; 3] =
     [Body::empty(Phase::Requests), Body::empty(Phase::Votes), Body::empty(Phase::Verdicts)];
 
 impl SharedBody {
+    /// Shares all that one partition sends in one step, which is at most one body for each partition.
+    pub fn of_all<T: Part>(parts: Vec<T>) -> impl Iterator<Item = Self> {
+        let are_full: SmallVec<[bool; 16]> = parts.iter().map(|it| !it.is_empty()).collect();
+        let mut full = parts.into_iter().zip(&are_full).filter(|it| *it.1);
+        let next = |_| (full.next().expect("they have been counted").0.into_body(), 0.into());
+        // The standard library builds these in their place, because it can trust the length of a range.
+        let count = are_full.iter().filter(|&&it| it).count();
+        let all: Option<Arc<[_]>> = (count > 0).then(|| (0..count).map(next).collect());
+        let mut places = 0..;
+        are_full.into_iter().map(move |is_full| match &all {
+            Some(all) if is_full => Self::Full(all.clone(), places.next().expect("it has no end")),
+            _ => Self::Empty(T::PHASE),
+        })
+    }
+
+    #[inline]
+    fn summed(&self) -> Option<&SummedBody> {
+        let Self::Full(all, place) = self else { return None };
+        Some(&all[usize::from(*place)])
+    }
+
     /// See [`Body::checksum`]. It is 0 for an empty body. A body has one place in the exchange, so
     /// every caller must name the same.
     pub fn checksum(&self, from: PartitionId, to: PartitionId, step: Step) -> u64 {
-        let Self::Full(shared) = self else { return 0 };
-        let (body, known) = &**shared;
+        let Some((body, known)) = self.summed() else { return 0 };
         if known.load(Ordering::Relaxed) == 0 {
             known.store(body.checksum(from, to, step), Ordering::Relaxed);
         }
@@ -42,15 +67,14 @@ impl SharedBody {
     /// What an epoch's digest covers of it, under the rules by which that epoch is executed.
     pub fn checksum_by(&self, rules: Rules, from: PartitionId, to: PartitionId, step: Step) -> u64 {
         match self {
-            Self::Full(_) if rules < Rules::V9 => self.checksum_before_rules_9(from, to, step),
+            Self::Full(..) if rules < Rules::V9 => self.checksum_before_rules_9(from, to, step),
             _ => self.checksum(from, to, step),
         }
     }
 
     /// Whether the body still has that checksum. One that has had none gets it now.
     pub fn is_intact(&self, from: PartitionId, to: PartitionId, step: Step) -> bool {
-        let Self::Full(shared) = self else { return true };
-        let (body, known) = &**shared;
+        let Some((body, known)) = self.summed() else { return true };
         let checksum = body.checksum(from, to, step);
         // An exchange is slow even if it fails.
         known.load(Ordering::Relaxed) == checksum
@@ -60,10 +84,10 @@ impl SharedBody {
     /// What a bit that flips in memory would leave: another body, with this one's checksum.
     #[cfg(test)]
     pub fn corrupted(&self, change: impl FnOnce(&mut Body)) -> Self {
-        let Self::Full(shared) = self else { panic!("an empty body has no bits") };
+        let shared = self.summed().expect("an empty body has no bits");
         let mut body = shared.0.clone();
         change(&mut body);
-        Self::Full(Arc::new((body, shared.1.load(Ordering::Relaxed).into())))
+        Self::Full(Arc::new([(body, shared.1.load(Ordering::Relaxed).into())]), 0)
     }
 }
 
@@ -73,7 +97,7 @@ impl From<Body> for SharedBody {
         if body.is_empty() {
             Self::Empty(body.phase())
         } else {
-            Self::Full(Arc::new((body, AtomicU64::new(0))))
+            Self::Full(Arc::new([(body, AtomicU64::new(0))]), 0)
         }
     }
 }
@@ -84,7 +108,7 @@ impl Deref for SharedBody {
     fn deref(&self) -> &Body {
         match self {
             Self::Empty(phase) => &EMPTY[*phase as usize],
-            Self::Full(shared) => &shared.0,
+            Self::Full(all, place) => &all[usize::from(*place)].0,
         }
     }
 }

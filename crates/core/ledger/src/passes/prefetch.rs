@@ -44,7 +44,7 @@ impl Books {
 
     /// It also fetches each step's key and its basis, and the room that each leg has reserved or needs.
     fn find_legs(&self, requests: &[&Requests]) -> Vec<Option<RowNumber>> {
-        let steps = requests.iter().filter_map(|it| it.steps.as_deref());
+        let steps = requests.iter().filter_map(|it| it.steps.as_ref());
         if steps.clone().next().is_none() {
             return Vec::new();
         }
@@ -116,7 +116,7 @@ impl Books {
         }
         let ids = requests.iter().flat_map(|it| &it.ids).map(|it| it.transfer.id);
         self.state.dedup_window.prefetch_for_pushing(ids);
-        let steps = requests.iter().filter_map(|it| it.steps.as_deref());
+        let steps = requests.iter().filter_map(|it| it.steps.as_ref());
         let (mut items, mut endings) = (Few::new(), Few::new());
         for request in steps.clone().flat_map(|it| &it.legs) {
             let (step, Some(leg)) = (&request.step, request.leg()) else { continue };

@@ -4,6 +4,7 @@
 
 use model::{LinkedLegs, PartitionId, Payment, Placement, Transfer};
 
+use crate::books::cache::list_to_fill;
 use crate::messages::receipt::ReceiptChecksums;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
 use crate::messages::{Debit, DebitTerms, Requests, Verdicts};
@@ -98,11 +99,11 @@ impl Routes {
 
     fn empty_requests(&self) -> Vec<Requests> {
         let empty = |&Counts { ids, credits, keys, legs }| Requests {
-            ids: Vec::with_capacity(ids),
-            credits: Vec::with_capacity(credits),
+            ids: list_to_fill(ids),
+            credits: list_to_fill(credits),
             steps: (keys + legs > 0).then(|| {
-                let (keys, legs) = (Vec::with_capacity(keys), Vec::with_capacity(legs));
-                StepRequests { keys, legs, ..StepRequests::default() }.into()
+                let (keys, legs) = (list_to_fill(keys), list_to_fill(legs));
+                StepRequests { keys, legs, ..StepRequests::default() }
             }),
             ..Requests::default()
         };
@@ -115,7 +116,7 @@ impl Routes {
             credits: Vec::with_capacity(credits),
             steps: (keys + legs > 0).then(|| {
                 let (keys, legs) = (Vec::with_capacity(keys), Vec::with_capacity(legs));
-                StepVerdicts { keys, legs, ..StepVerdicts::default() }.into()
+                StepVerdicts { keys, legs, ..StepVerdicts::default() }
             }),
             ..Verdicts::default()
         };

@@ -434,8 +434,8 @@ impl Books {
             self.finish_leg(requests, verdicts, leg_rows, place)?;
         }
         let (no_requests, no_verdicts) = (StepRequests::default(), StepVerdicts::default());
-        let requests = requests.steps.as_deref().unwrap_or(&no_requests);
-        let verdicts = verdicts.steps.as_deref().unwrap_or(&no_verdicts);
+        let requests = requests.steps.as_ref().unwrap_or(&no_requests);
+        let verdicts = verdicts.steps.as_ref().unwrap_or(&no_verdicts);
         if (requests.keys.len(), requests.legs.len(), requests.openings.len())
             != (verdicts.keys.len(), verdicts.legs.len(), verdicts.openings.len())
         {

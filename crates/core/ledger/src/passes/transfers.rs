@@ -76,7 +76,7 @@ impl Books {
         credit_rows: &CreditRows,
     ) -> Result<Vec<Votes>, Divergence> {
         let empty = |asked: &&Requests| Votes {
-            steps: asked.steps.as_deref().map(|asked| StepVotes::with_room_for(asked).into()),
+            steps: asked.steps.as_ref().map(StepVotes::with_room_for),
             ..Votes::default()
         };
         let mut votes: Vec<_> = requests.iter().map(empty).collect();
