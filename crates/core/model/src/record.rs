@@ -260,7 +260,12 @@ impl FeedChecksum {
     }
 
     pub fn after_notice(self, notice: &Notice) -> Self {
-        self.after(&notice.checksum().to_le_bytes())
+        self.after_checksum_of_notice(notice.checksum())
+    }
+
+    #[inline]
+    pub fn after_checksum_of_notice(self, checksum: u64) -> Self {
+        self.after(&checksum.to_le_bytes())
     }
 
     fn after(self, bytes: &[u8]) -> Self {

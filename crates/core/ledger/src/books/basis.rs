@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 
-use model::{ArchiveOffset, StepAction, StepKey};
+use model::{ArchiveOffset, StepAction, StepDecision, StepKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{Books, Epoch, StepRequest};
@@ -49,8 +49,12 @@ impl Books {
         if matches!(step.action, StepAction::Return { previous, .. } if previous != basis.digest) {
             return false;
         }
-        match self.recent_step(StepKey { number: basis.number, ..key }) {
-            Some(earlier) => earlier.decision.digest(&self.placement()) == basis.digest,
+        let (key, placement) = (StepKey { number: basis.number, ..key }, &self.state.placement);
+        let plain = (key.number == 0).then(|| self.recent_decision(key.id)).flatten();
+        let plain = plain.map(|it| StepDecision::from(it.decision).digest(placement));
+        let of_step = || self.state.payments.window.find(key).map(|it| it.decision.digest(placement));
+        match plain.or_else(of_step) {
+            Some(digest) => digest == basis.digest,
             None => basis.at.is_some_and(|at| at < self.state.payments.stable_archive.end),
         }
     }

@@ -99,7 +99,13 @@ impl<T: Remembered> DedupWindow<T> {
 
     #[inline]
     pub fn get(&self, id: T::Key) -> Option<T> {
-        self.newer.get(id).or_else(|| self.older.get(id)).copied()
+        self.find(id).copied()
+    }
+
+    /// The same without a copy.
+    #[inline]
+    pub fn find(&self, id: T::Key) -> Option<&T> {
+        self.newer.get(id).or_else(|| self.older.get(id))
     }
 
     /// Brings the slots at which these lookups begin into the CPU's cache.
@@ -146,11 +152,23 @@ impl<T: Remembered> DedupWindow<T> {
     /// moment ago makes the processor wait for every earlier write, and most of those miss its cache.
     #[inline(always)]
     pub fn push(&mut self, notice: T, epoch: Epoch, position: ArchiveOffset) {
+        self.push_with((notice.key(), notice.check_value()), || notice, epoch, position)
+    }
+
+    /// The same for a large decision, which `make` then builds in its page. It must have this key and check value.
+    #[inline(always)]
+    pub fn push_with(
+        &mut self,
+        (key, check): (T::Key, u64),
+        make: impl FnOnce() -> T,
+        epoch: Epoch,
+        position: ArchiveOffset,
+    ) {
         if self.newer.decisions.len() >= self.generation_len {
             self.drop_older(position);
         }
         self.newer.decisions.last = epoch;
-        self.newer.push(notice, self.generation_len);
+        self.newer.push(key, || Sealed { notice: make(), check }, self.generation_len);
     }
 
     #[cold]
@@ -284,8 +302,8 @@ impl<T: Remembered> Decisions<T> {
     }
 
     #[inline(always)]
-    fn push(&mut self, notice: T) {
-        self.last_page.push(Sealed::new(notice));
+    fn push(&mut self, make: impl FnOnce() -> Sealed<T>) {
+        self.last_page.extend(std::iter::once_with(make));
         if self.last_page.len() == PAGE_LEN {
             let full = mem::replace(&mut self.last_page, Vec::with_capacity(PAGE_LEN));
             self.full_pages.push(Arc::new(full));
@@ -341,14 +359,14 @@ impl<T: Remembered> Generation<T> {
     }
 
     #[inline(always)]
-    fn push(&mut self, notice: T, final_len: usize) {
+    fn push(&mut self, key: T::Key, make: impl FnOnce() -> Sealed<T>, final_len: usize) {
         let place = self.decisions.len();
-        self.decisions.push(notice);
+        self.decisions.push(make);
         let slots = (2 * final_len.max(place + 1)).next_power_of_two();
         if self.index.len() < slots {
             self.grow(slots, place);
         }
-        self.insert(notice.key(), place);
+        self.insert(key, place);
     }
 
     #[cold]
@@ -380,7 +398,7 @@ impl<T: Remembered> From<Decisions<T>> for Generation<T> {
     fn from(read: Decisions<T>) -> Self {
         let (mut generation, len) = (Self::empty(read.since), read.iter().count());
         generation.decisions.last = read.last;
-        read.iter().for_each(|unsealed| generation.push(unsealed.notice, len));
+        read.iter().for_each(|it| generation.push(it.notice.key(), || Sealed::new(it.notice), len));
         generation
     }
 }

@@ -58,8 +58,7 @@ impl Feeds {
 
     pub fn write_notice(&mut self, member: MemberId, notice: &Notice, records: &mut NewRecords) {
         let index = self.0.of(member);
-        index.mark = index.mark.after_notice(notice);
-        let position = records.push_notice(member, notice, index.mark);
+        let position = records.push_notice(member, notice, &mut index.mark);
         index.add_marked(position, notice.by_operator, records);
     }
 }

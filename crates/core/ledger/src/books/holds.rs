@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use model::encoding::{Checksum, Sink, Words};
+use model::encoding::{Checksum, Sink, weighted_check};
 use model::{AccountId, Amount, MemberId, OpenHold, Payment, Timestamp};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -42,26 +42,22 @@ impl Hold {
 
     #[inline]
     fn check_of(key: HoldKey, payment: &Payment, payer: MemberId) -> u64 {
-        Words::of(|words| Self::write(key, payment, payer, words))
+        let id = [key.1.0 as u64, (key.1.0 >> 64) as u64];
+        weighted_check([payment.check_value(), key.0.0, id[0], id[1], payer.get().into()])
     }
 
     /// Changes the check value into the one that checkpoints store, or back. That is the checksum of the three's
     /// derived encoding, which is slower. A hold that does not fit the one does not fit the other.
     fn with_other_check(self, key: HoldKey) -> Self {
         let mut stored = Checksum::default();
-        Self::write(key, &self.payment, self.payer, &mut stored);
+        stored.number(key.0.0);
+        stored.id(key.1.0);
+        self.payment.write(&mut stored);
+        stored.number(self.payer.get().into());
         Self {
             check: self.check ^ stored.0 ^ Self::check_of(key, &self.payment, self.payer),
             ..self
         }
-    }
-
-    #[inline(always)]
-    fn write((expires, id): HoldKey, payment: &Payment, payer: MemberId, sink: &mut impl Sink) {
-        sink.number(expires.0);
-        sink.id(id.0);
-        payment.write(sink);
-        sink.number(payer.get().into());
     }
 }
 

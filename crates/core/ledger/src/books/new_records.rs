@@ -5,10 +5,10 @@
 
 use std::{fmt, mem};
 
-use model::encoding::{FRAME_ROOM, Frame, Sink, encode};
+use model::encoding::{Checksum, FRAME_ROOM, Frame, Sink, encode};
 use model::{
     ArchiveBatch, ArchiveDigest, ArchiveOffset, CHECKSUM_LEN, Decision, FeedChecksum, MemberId,
-    Notice, Posting, PostingDetail, Record, StepDecision, StepKey, record_checksum,
+    Notice, PaymentStep, Posting, PostingDetail, Record, StepDecision, StepKey, StepOutcome, Timestamp, record_checksum,
 };
 
 /// How much room is cleared at once.
@@ -63,12 +63,12 @@ impl NewRecords {
     }
 
     /// Likewise for a [`Record::StepDecided`].
-    pub fn push_step(&mut self, decision: &StepDecision) -> ArchiveOffset {
+    pub fn push_step(&mut self, parts: (&PaymentStep, StepOutcome, Timestamp)) -> ArchiveOffset {
         let at = self.frame(|frame| {
             frame.byte(5);
-            decision.write(frame);
+            StepDecision::write_parts(parts, frame);
         });
-        self.batch.decisions.push((decision.step.key(), at));
+        self.batch.decisions.push((parts.0.key(), at));
         at
     }
 
@@ -85,17 +85,19 @@ impl NewRecords {
         })
     }
 
-    /// Likewise for a [`Record::Notified`].
+    /// Likewise for a [`Record::Notified`]. It brings the feed's checksum up to date, and writes that.
     pub fn push_notice(
         &mut self,
         member: MemberId,
         notice: &Notice,
-        mark: FeedChecksum,
+        mark: &mut FeedChecksum,
     ) -> ArchiveOffset {
         self.frame(|frame| {
             frame.byte(7);
             frame.number(member.get().into());
-            notice.write(frame);
+            let mut both = Both(frame, Checksum::default());
+            notice.write(&mut both);
+            *mark = mark.after_checksum_of_notice(both.1.0);
             frame.word(u32::from_le_bytes(mark.0).into(), 4);
         })
     }
@@ -151,6 +153,35 @@ impl NewRecords {
     }
 }
 
+/// Takes the checksum of what it writes, so that each number is encoded once for the two.
+struct Both<'a, 'room>(&'a mut Frame<'room>, Checksum);
+
+impl Sink for Both<'_, '_> {
+    #[inline(always)]
+    fn byte(&mut self, byte: u8) {
+        self.0.byte(byte);
+        self.1.byte(byte);
+    }
+
+    #[inline(always)]
+    fn word(&mut self, word: u64, len: usize) {
+        self.0.word(word, len);
+        self.1.word(word, len);
+    }
+
+    #[inline(always)]
+    fn fixed(&mut self, word: u64) {
+        self.0.fixed(word);
+        self.1.fixed(word);
+    }
+
+    #[inline(always)]
+    fn padded(&mut self, words: [u64; 5], len: usize) {
+        self.0.padded(words, len);
+        self.1.padded(words, len);
+    }
+}
+
 impl fmt::Debug for NewRecords {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} bytes from {}", self.len, self.batch.start.0)
@@ -161,13 +192,11 @@ impl fmt::Debug for NewRecords {
 mod tests {
     use rand::{Rng, SeedableRng};
 
-    use model::encoding::Checksum;
-
     use super::*;
     use crate::DeclineReason::*;
     use crate::messages::codec::tests::requests;
-    use crate::{Balance, CutoffNumber, Outcome, Timestamp, Transfer, TransferId};
-    use crate::{DeclineReason, Payment, StepOutcome};
+    use crate::{Balance, CutoffNumber, Outcome, Transfer, TransferId};
+    use crate::{DeclineReason, Payment};
 
     #[test]
     fn postings_and_decisions_with_numbers_of_every_length_have_their_derived_encoding() {
@@ -243,7 +272,7 @@ mod tests {
         for (request, outcome) in requests().zip(outcomes.into_iter().cycle()) {
             let (step, time) = (request.step, Timestamp(request.origin.0 >> 17));
             let decision = StepDecision { step, outcome, time };
-            assert_eq!(new.push_step(&decision), expected.push(&Record::StepDecided(decision)));
+            assert_eq!(new.push_step((&step, outcome, time)), expected.push(&Record::StepDecided(decision)));
             let Payment { id: transfer, debit: account, .. } = step.payment;
             let (member, mark) = (300.try_into().unwrap(), FeedChecksum([1, 2, 3, 250]));
             let (cutoff, detail) = (CutoffNumber(time.0 >> 30), step.detail(3));
@@ -264,8 +293,8 @@ mod tests {
             assert_eq!(new.push_step_posting(&posting, &detail), expected.push(&record));
             if let Some(hold) = step.news(outcome, time) {
                 let notice = Notice { account, hold, cutoff, by_operator: false };
-                let record = Record::Notified(member, notice, mark);
-                assert_eq!(new.push_notice(member, &notice, mark), expected.push(&record));
+                let record = Record::Notified(member, notice, mark.after_notice(&notice));
+                assert_eq!(new.push_notice(member, &notice, &mut { mark }), expected.push(&record));
                 assert_eq!(notice.checksum(), Checksum::of(&notice));
             }
         }

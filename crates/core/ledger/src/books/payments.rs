@@ -1,7 +1,7 @@
 //! The state that [`Rules::PAYMENTS`] add to the books, with the latest decisions of steps.
 
-use model::encoding::{Checksum, Words};
-use model::{ArchiveOffset, CutoffNumber, CutoffTotals, Rules, Sealed, StepDecision, StepKey};
+use model::encoding::weighted_check;
+use model::{ArchiveOffset, CutoffNumber, CutoffTotals, PaymentStep, Rules, Sealed, StepDecision, StepKey, StepOutcome, Timestamp};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
@@ -44,14 +44,26 @@ impl Remembered for RecentStep {
     }
 
     fn check_value(&self) -> u64 {
-        check_value_of_step(&self.decision, self.origin)
+        let StepDecision { ref step, outcome, time } = self.decision;
+        check_value_of_step((step, outcome, time), self.origin)
     }
 }
 
+/// That of a [`RecentStep`], from its parts.
 #[inline]
-pub(crate) fn check_value_of_step(decision: &StepDecision, origin: Option<CallRef>) -> u64 {
-    let sum = Checksum(Words::of(|words| decision.write(words)));
-    sum.with(origin.is_some().into()).with(origin.map_or(0, |call| call.0)).0
+pub(crate) fn check_value_of_step(
+    (step, outcome, time): (&PaymentStep, StepOutcome, Timestamp),
+    origin: Option<CallRef>,
+) -> u64 {
+    let outcome = match outcome {
+        StepOutcome::Settled => 0,
+        StepOutcome::Held => 1,
+        StepOutcome::Voided => 2,
+        StepOutcome::Expired => 3,
+        StepOutcome::Declined(reason) => 4 + reason as u64,
+    };
+    let form = outcome << 1 | u64::from(origin.is_some());
+    weighted_check([step.check_value(), form, time.0, origin.map_or(0, |call| call.0)])
 }
 
 impl Payments {
@@ -61,7 +73,7 @@ impl Payments {
 
     /// Whether no step has this key, given a lookup that found none below `absent_below`.
     pub fn is_unused(&self, key: StepKey, absent_below: ArchiveOffset) -> bool {
-        self.is_off() || self.window.continues(absent_below) && self.window.get(key).is_none()
+        self.is_off() || self.window.continues(absent_below) && self.window.find(key).is_none()
     }
 
     pub fn window_start(&self) -> ArchiveOffset {

@@ -28,7 +28,7 @@ impl Body {
             return sum.0;
         };
         let sum = sum.with(check_value_of(&(keys.len(), legs.len(), positions, openings)));
-        let sum = keys.iter().map(|request| request.check_value()).fold(sum, Checksum::with);
+        let sum = keys.iter().map(|request| request.checksum()).fold(sum, Checksum::with);
         let of_leg = |LegRequest { step, place }: &LegRequest| {
             Words::of(|words| step.write(words)).wrapping_add((*place).into())
         };

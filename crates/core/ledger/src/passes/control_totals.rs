@@ -6,7 +6,7 @@
 //! Invariant: a pass's postings, answers and verdicts all tell the same story of the sealed entry and
 //! messages, or nothing leaves the replica.
 
-use model::{Change, Decision, Outcome, StepDecision, StepOutcome};
+use model::{Change, Decision, Outcome, StepOutcome};
 
 use crate::books::dedup_window::Remembered;
 use crate::books::payments::check_value_of_step;
@@ -101,8 +101,7 @@ impl Books {
             }
         }
         Some(outcome.filter(|_| self.audience.has(origin)).map_or(0, |outcome| {
-            let decision = StepDecision { step: *step, outcome, time: self.time() };
-            check_value_of_step(&decision, Some(origin))
+            check_value_of_step((step, outcome, self.time()), Some(origin))
         }))
     }
 
@@ -143,7 +142,7 @@ pub(super) fn check_value_of_answer(event: &Event) -> u64 {
         Event::Decided(call, decision) => {
             DecisionNotice { decision, origin: Some(call) }.check_value()
         }
-        Event::StepDecided(call, ref decision) => check_value_of_step(decision, Some(call)),
+        Event::StepDecided(call, ref it) => check_value_of_step((&it.step, it.outcome, it.time), Some(call)),
         _ => 0,
     }
 }

@@ -34,6 +34,7 @@ use model::{
 use crate::books::account_table::RowNumber;
 use crate::books::booking::{PostingSource, book};
 use crate::books::expiries::HoldKey;
+use crate::books::payments::check_value_of_step;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
 use crate::messages::{CreditVote, Credits, Quote, Requests, Verdicts, Votes};
 use crate::passes::caps::Bidder;
@@ -283,7 +284,7 @@ impl Books {
         let (key, amount) = ((expires, step.payment.id), step.payment.legs.first().amount);
         let held = self.hold(key)?;
         // A post tests no funds, so it must not be taken on trust that it moves what was held.
-        if held.is_none_or(|held| held.posted(amount) != Ok(step.payment)) {
+        if held.is_none_or(|held| *held != step.payment && held.posted(amount) != Ok(step.payment)) {
             return Ok(None);
         }
         if self.is_overdue(key) {
@@ -445,7 +446,7 @@ impl Books {
             match outcome {
                 // Its record might not fit in a frame.
                 Some(_) if !request.step.is_well_formed() => return Err(Divergence::Message),
-                Some(it) => self.store_step(self.decision(request.step, it), Some(request.origin)),
+                Some(it) => self.store_step(&request.step, it, Some(request.origin)),
                 None => {}
             }
         }
@@ -456,7 +457,7 @@ impl Books {
                 self.notify((payee, None), &expiry.step, expiry.outcome)?;
             }
             if self.placement().of_id(payment.id) == self.id() {
-                self.store_step(expiry, None);
+                self.store_step(&expiry.step, expiry.outcome, None);
             }
         }
         self.finish_openings(&requests.openings, &verdicts.openings)
@@ -498,9 +499,12 @@ impl Books {
         Some(())
     }
 
-    fn store_step(&mut self, decision: StepDecision, origin: Option<CallRef>) {
-        let (epoch, offset) = (self.epoch().next(), self.records.push_step(&decision));
-        self.state.payments.window.push(RecentStep { decision, origin }, epoch, offset);
+    fn store_step(&mut self, step: &PaymentStep, outcome: StepOutcome, origin: Option<CallRef>) {
+        let (epoch, time) = (self.epoch().next(), self.time());
+        let offset = self.records.push_step((step, outcome, time));
+        let check = check_value_of_step((step, outcome, time), origin);
+        let make = || RecentStep { decision: StepDecision { step: *step, outcome, time }, origin };
+        self.state.payments.window.push_with((step.key(), check), make, epoch, offset);
     }
 }
 

@@ -110,7 +110,7 @@ impl Books {
             // If the gateway's lookup ended before the window begins, the ID may have been decided
             // in between, and would move money a second time.
             window.continues(absent_below)
-                && window.get(id).is_none()
+                && window.find(id).is_none()
                 && payments.is_unused(StepKey::first(id), absent_below)
                 && taken.insert(id)
         };

@@ -1,6 +1,6 @@
 //! A fast form of the derived encoding of a step's request, and the check values of requests.
 
-use model::encoding::{Checksum, Decoder, Sink, Words};
+use model::encoding::{Checksum, Decoder, Sink, Words, weighted_check};
 use model::{ArchiveOffset, PaymentStep, StepDigest, Timestamp, Transfer};
 
 use crate::{Basis, CallRef, Request, StepRequest};
@@ -21,9 +21,21 @@ impl Request {
 }
 
 impl StepRequest {
+    /// Its part of a message's checksum, which logs store and nodes compare.
+    #[inline]
+    pub(crate) fn checksum(&self) -> u64 {
+        Words::of(|words| self.write(words))
+    }
+
+    /// A quicker one, which never leaves the replica.
     #[inline]
     pub(crate) fn check_value(&self) -> u64 {
-        Words::of(|words| self.write(words))
+        let Self { step, origin, absent_below, basis } = self;
+        let basis = basis.map_or(0, |Basis { number, digest, at, expires }| {
+            let form = u64::from(number) << 2 | u64::from(at.is_some()) << 1 | u64::from(expires.is_some());
+            weighted_check([form, digest.0, at.unwrap_or_default().0, expires.unwrap_or_default().0])
+        });
+        weighted_check([step.check_value(), origin.0, absent_below.0, basis])
     }
 
     #[inline(always)]

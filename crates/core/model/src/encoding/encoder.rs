@@ -45,6 +45,15 @@ pub trait Sink {
         self.word((id >> 64) as u64, 8);
     }
 
+    /// Takes the first `len` bytes of the words, whose other bytes are zero. It goes through all five, since a
+    /// loop over the length would end in a mispredicted branch.
+    #[inline(always)]
+    fn padded(&mut self, words: [u64; 5], len: usize) {
+        for (place, word) in words.into_iter().enumerate() {
+            self.word(word, len.saturating_sub(8 * place).min(8));
+        }
+    }
+
     /// Takes the bytes as words of eight, and then the rest.
     #[inline]
     fn bytes(&mut self, bytes: &[u8]) {

@@ -5,8 +5,8 @@
 use crate::encoding::encoder::Sink;
 use crate::{Decision, Outcome, Posting, Transfer};
 
-/// Enough for a word at any length that a byte can hold.
-pub const FRAME_ROOM: usize = 256 + 8;
+/// Enough for five words at any length that a byte can hold.
+pub const FRAME_ROOM: usize = 256 + 40;
 
 /// A short encoding in a buffer that cannot be too small.
 pub struct Frame<'a> {
@@ -24,6 +24,13 @@ impl Sink for Frame<'_> {
     #[inline(always)]
     fn word(&mut self, word: u64, len: usize) {
         self.room[self.len % 256..][..8].copy_from_slice(&word.to_le_bytes());
+        self.len = self.len.wrapping_add(len);
+    }
+
+    #[inline(always)]
+    fn padded(&mut self, words: [u64; 5], len: usize) {
+        let room = self.room[self.len % 256..][..40].as_chunks_mut().0;
+        room.iter_mut().zip(words).for_each(|(bytes, word)| *bytes = word.to_le_bytes());
         self.len = self.len.wrapping_add(len);
     }
 }

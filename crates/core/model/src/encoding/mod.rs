@@ -7,10 +7,12 @@ mod checksum;
 mod encoder;
 pub mod fixed;
 mod frame;
+mod weighted;
 
 pub use self::checksum::Checksum;
 pub use self::encoder::{MORE, Sink, encode, gather, spread};
 pub use self::frame::{FRAME_ROOM, Frame};
+pub use self::weighted::weighted_check;
 
 use std::io;
 

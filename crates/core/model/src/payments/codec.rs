@@ -1,9 +1,9 @@
 //! Fast forms of the derived encodings of payments. They write the same bytes, as the ledger's tests check.
 
-use crate::encoding::{Checksum, Decoder, Sink, encode, with_frame};
+use crate::encoding::{Checksum, Decoder, Sink, check_value_of, encode, weighted_check, with_frame};
 use crate::{
     HoldEvent, HoldNews, Leg, LinkedLegs, Notice, Payment, PaymentStep, PostingCause,
-    PostingDetail, Reference, StepAction, StepDecision, StepOutcome, TransferId,
+    PostingDetail, Reference, StepAction, StepDecision, StepOutcome, Timestamp, TransferId,
 };
 
 impl Payment {
@@ -30,12 +30,49 @@ impl Payment {
             Some(Leg { credit, amount: decoder.wide_number()?.try_into().ok()? })
         };
         let legs = LinkedLegs::gather(|| more.next().map(|_| leg().ok_or(())).transpose(), || ());
-        let len = decoder.wide_number()?.try_into().ok()?;
-        Some(Self { id, debit, legs: legs.ok()?, reference: Reference::of(decoder.bytes(len)?)? })
+        Some(Self { id, debit, legs: legs.ok()?, reference: Reference::read(decoder)? })
+    }
+
+    /// See [`weighted_check`].
+    #[inline(always)]
+    pub fn check_value(&self) -> u64 {
+        let Self { id, debit, legs, reference } = self;
+        let ((len, [a, b, c, d]), text) = (legs.bits(), reference.bits());
+        weighted_check([
+            id.0 as u64,
+            (id.0 >> 64) as u64,
+            debit.get(),
+            a.credit.get(),
+            a.amount.get(),
+            b.credit.get(),
+            b.amount.get(),
+            c.credit.get(),
+            c.amount.get(),
+            d.credit.get(),
+            d.amount.get(),
+            text[0],
+            text[1],
+            text[2],
+            text[3],
+            text[4] << 8 | u64::from(len),
+        ])
     }
 }
 
 impl PaymentStep {
+    /// See [`weighted_check`].
+    #[inline(always)]
+    pub fn check_value(&self) -> u64 {
+        let action = match &self.action {
+            StepAction::Hold(deadline, seconds) => {
+                [deadline.get().unwrap_or_default().0, u64::from(seconds.get()) << 2 | 1]
+            }
+            StepAction::Post => [0, 2],
+            other => [check_value_of(other), 3],
+        };
+        weighted_check([self.payment.check_value(), action[0], action[1]])
+    }
+
     /// The CRC of its encoding.
     pub fn crc(&self) -> u32 {
         with_frame(|frame| self.write(frame), crc32fast::hash)
@@ -74,12 +111,17 @@ impl PaymentStep {
 impl StepDecision {
     #[inline(always)]
     pub fn write(&self, sink: &mut impl Sink) {
-        let Self { step, outcome, time } = self;
+        Self::write_parts((&self.step, self.outcome, self.time), sink)
+    }
+
+    /// The same for a decision that has not been put together, which would copy its step.
+    #[inline(always)]
+    pub fn write_parts((step, outcome, time): (&PaymentStep, StepOutcome, Timestamp), sink: &mut impl Sink) {
         step.write(sink);
         match outcome {
             StepOutcome::Settled => sink.byte(0),
             StepOutcome::Held => sink.byte(2),
-            other => encode(other, sink),
+            other => encode(&other, sink),
         }
         sink.number(time.0);
     }

@@ -8,7 +8,7 @@ use std::{fmt, str};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::encoding::Sink;
+use crate::encoding::{Decoder, Sink};
 use crate::{AccountId, Amount, Timestamp};
 
 /// Why a step is invalid. Unlike a decline, this is not stored, and it uses nothing up.
@@ -119,20 +119,49 @@ impl Reference {
         Text::new(text).map(Self)
     }
 
-    /// Writes what its `Serialize` would. It always takes five words, since a loop over the length would end
-    /// in a mispredicted branch.
+    /// Reads what [`Self::write`] wrote.
+    #[inline(always)]
+    pub(crate) fn read(decoder: &mut Decoder) -> Option<Self> {
+        const KEPT: [[u8; 35]; 2] = [[u8::MAX; 35], [0; 35]];
+        let len = decoder.wide_number()?.try_into().ok().filter(|&len| len <= 35)?;
+        let Some(&following) = decoder.0.first_chunk::<35>() else {
+            return Self::of(decoder.bytes(len)?);
+        };
+        // Taking a fixed length and clearing the excess needs no call, and no branch that depends on the length.
+        let kept: &[u8; 35] = KEPT.as_flattened()[35 - len..].first_chunk()?;
+        let (mut bytes, mut unprintable) = ([0; 35], 0);
+        for place in 0..35 {
+            bytes[place] = following[place] & kept[place];
+            unprintable |= u8::from(!(b' '..=b'~').contains(&following[place])) & kept[place];
+        }
+        decoder.bytes(len)?;
+        (unprintable == 0).then_some(Self(Text { len: len as u8, bytes }))
+    }
+
+    /// Its text, padded with zeros.
+    #[inline(always)]
+    fn words(&self) -> [u64; 5] {
+        let bytes = &self.0.bytes;
+        let word_at = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("it fits"));
+        [word_at(0), word_at(8), word_at(16), word_at(24), word_at(27) >> 40]
+    }
+
+    /// All its bits, for a check value.
+    #[inline(always)]
+    pub(crate) fn bits(&self) -> [u64; 5] {
+        let [a, b, c, d, last] = self.words();
+        [a, b, c, d, last << 8 | u64::from(self.0.len)]
+    }
+
+    /// Writes what its `Serialize` would.
     #[inline(always)]
     pub(crate) fn write(&self, sink: &mut impl Sink) {
-        let Text { len, bytes } = &self.0;
-        let word_at = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("it fits"));
-        let words = [word_at(0), word_at(8), word_at(16), word_at(24), word_at(27) >> 40];
+        let (Text { len, bytes }, words) = (&self.0, self.words());
         // A record with other text could not be read again.
         let is_ascii = words.iter().fold(0, |all, word| all | word).to_le_bytes().is_ascii();
         assert!(is_ascii && usize::from(*len) <= bytes.len(), "the text is ASCII");
         sink.byte(*len);
-        for (place, word) in words.into_iter().enumerate() {
-            sink.word(word, usize::from(*len).saturating_sub(8 * place).min(8));
-        }
+        sink.padded(words, (*len).into());
     }
 
     pub fn get(&self) -> Option<&str> {
@@ -253,16 +282,24 @@ impl LinkedLegs {
         &self.legs[..self.len.into()]
     }
 
+    /// All four places, whether they are used or not, for a check value.
+    #[inline(always)]
+    pub(crate) fn bits(&self) -> (u8, &[Leg; Self::LEN_MAX]) {
+        (self.len, &self.legs)
+    }
+
     /// The payee's leg. The others are typically fees.
     pub fn first(&self) -> Leg {
         self.legs[0]
     }
 
+    #[inline]
     pub fn total(&self) -> Amount {
         sum(self.as_slice().iter()).expect("the total was checked")
     }
 
     /// What all the legs to this account add up to, if there are any.
+    #[inline]
     pub fn total_to(&self, account: AccountId) -> Option<Amount> {
         sum(self.as_slice().iter().filter(|leg| leg.credit == account))
     }
