@@ -52,7 +52,8 @@ impl Books {
         let (key, placement) = (StepKey { number: basis.number, ..key }, &self.state.placement);
         let plain = (key.number == 0).then(|| self.recent_decision(key.id)).flatten();
         let plain = plain.map(|it| StepDecision::from(it.decision).digest(placement));
-        let of_step = || self.state.payments.window.find(key).map(|it| it.decision.digest(placement));
+        let of_step =
+            || self.state.payments.window.find(key).map(|it| it.decision.digest(placement));
         match plain.or_else(of_step) {
             Some(digest) => digest == basis.digest,
             None => basis.at.is_some_and(|at| at < self.state.payments.stable_archive.end),

@@ -8,7 +8,8 @@ use std::{fmt, mem};
 use model::encoding::{Checksum, FRAME_ROOM, Frame, Sink, encode};
 use model::{
     ArchiveBatch, ArchiveDigest, ArchiveOffset, CHECKSUM_LEN, Decision, FeedChecksum, MemberId,
-    Notice, PaymentStep, Posting, PostingDetail, Record, StepDecision, StepKey, StepOutcome, Timestamp, record_checksum,
+    Notice, PaymentStep, Posting, PostingDetail, Record, StepDecision, StepKey, StepOutcome,
+    Timestamp, record_checksum,
 };
 
 /// How much room is cleared at once.
@@ -272,7 +273,10 @@ mod tests {
         for (request, outcome) in requests().zip(outcomes.into_iter().cycle()) {
             let (step, time) = (request.step, Timestamp(request.origin.0 >> 17));
             let decision = StepDecision { step, outcome, time };
-            assert_eq!(new.push_step((&step, outcome, time)), expected.push(&Record::StepDecided(decision)));
+            assert_eq!(
+                new.push_step((&step, outcome, time)),
+                expected.push(&Record::StepDecided(decision))
+            );
             let Payment { id: transfer, debit: account, .. } = step.payment;
             let (member, mark) = (300.try_into().unwrap(), FeedChecksum([1, 2, 3, 250]));
             let (cutoff, detail) = (CutoffNumber(time.0 >> 30), step.detail(3));

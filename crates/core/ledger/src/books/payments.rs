@@ -1,7 +1,10 @@
 //! The state that [`Rules::PAYMENTS`] add to the books, with the latest decisions of steps.
 
 use model::encoding::weighted_check;
-use model::{ArchiveOffset, CutoffNumber, CutoffTotals, PaymentStep, Rules, Sealed, StepDecision, StepKey, StepOutcome, Timestamp};
+use model::{
+    ArchiveOffset, CutoffNumber, CutoffTotals, PaymentStep, Rules, Sealed, StepDecision, StepKey,
+    StepOutcome, Timestamp,
+};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 

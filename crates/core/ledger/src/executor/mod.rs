@@ -39,8 +39,8 @@ use crate::passes::pool::Resolution;
 use crate::passes::routes::{self, Routes};
 use crate::passes::transfers::CreditRows;
 use crate::{
-    AfterLoss, Answers, Audience, AuditLog, Divergence, Entry, Epoch, Event, ExecutionDigest, Partition,
-    PassMessage, Receipt, Step,
+    AfterLoss, Answers, Audience, AuditLog, Divergence, Entry, Epoch, Event, ExecutionDigest,
+    Partition, PassMessage, Receipt, Step,
 };
 
 #[derive(Debug)]
@@ -548,6 +548,19 @@ mod tests {
             (verdicts.ids[0], verdicts.credits[0], answer.outcome) =
                 (Some(DECLINED), false, DECLINED)
         }));
+    }
+
+    #[test]
+    fn a_decision_that_nobody_would_hear_has_no_answer_and_the_same_effect() {
+        let run = |audience| {
+            let (mut executor, mut events) = (paying(0), Vec::new());
+            executor.set_audience(audience);
+            while executor.advance(&mut events).unwrap() != Advance::Blocked {}
+            (events.len(), executor.take_unheard(), executor.partition().digest())
+        };
+        let digest = run(Audience::Everybody).2;
+        assert_eq!(run(Audience::Only(0b01)), (1, 0, digest));
+        assert_eq!(run(Audience::Only(0b10)), (0, 1, digest));
     }
 
     fn flip(body: &mut Body) {

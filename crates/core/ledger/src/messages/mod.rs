@@ -361,7 +361,17 @@ impl Part for Votes {
     const PHASE: Phase = Phase::Votes;
 
     fn is_empty(&self) -> bool {
-        let Self { ids, credits, directives, stable: None, reports, steps: None, quotes, caps: None } = self else {
+        let Self {
+            ids,
+            credits,
+            directives,
+            stable: None,
+            reports,
+            steps: None,
+            quotes,
+            caps: None,
+        } = self
+        else {
             return false;
         };
         ids.len() + credits.len() + directives.len() + reports.len() + quotes.len() == 0

@@ -100,9 +100,11 @@ impl Books {
                 self.accounts.explain(payment.debit, -leg.amount.signed());
             }
         }
-        Some(outcome.filter(|_| self.audience.has(origin)).map_or(0, |outcome| {
-            check_value_of_step((step, outcome, self.time()), Some(origin))
-        }))
+        Some(
+            outcome.filter(|_| self.audience.has(origin)).map_or(0, |outcome| {
+                check_value_of_step((step, outcome, self.time()), Some(origin))
+            }),
+        )
     }
 
     /// Accounts for a change that has been made.
@@ -142,7 +144,9 @@ pub(super) fn check_value_of_answer(event: &Event) -> u64 {
         Event::Decided(call, decision) => {
             DecisionNotice { decision, origin: Some(call) }.check_value()
         }
-        Event::StepDecided(call, ref it) => check_value_of_step((&it.step, it.outcome, it.time), Some(call)),
+        Event::StepDecided(call, ref it) => {
+            check_value_of_step((&it.step, it.outcome, it.time), Some(call))
+        }
         _ => 0,
     }
 }

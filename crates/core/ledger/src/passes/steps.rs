@@ -284,7 +284,8 @@ impl Books {
         let (key, amount) = ((expires, step.payment.id), step.payment.legs.first().amount);
         let held = self.hold(key)?;
         // A post tests no funds, so it must not be taken on trust that it moves what was held.
-        if held.is_none_or(|held| *held != step.payment && held.posted(amount) != Ok(step.payment)) {
+        if held.is_none_or(|held| *held != step.payment && held.posted(amount) != Ok(step.payment))
+        {
             return Ok(None);
         }
         if self.is_overdue(key) {

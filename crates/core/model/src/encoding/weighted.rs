@@ -6,9 +6,26 @@
 /// They are odd, so no change within one word is lost. They differ, so exchanging two words shows too. They fit in 31
 /// bits, so that each is a part of its instruction.
 const FACTORS: [u64; 20] = [
-    0x7fe1_b5a3, 0x4f1b_bcdd, 0x6a09_e667, 0x5be0_cd19, 0x510e_527f, 0x7137_4491, 0x59f1_11f1, 0x428a_2f99,
-    0x550c_7dc3, 0x72be_5d75, 0x4a74_84ab, 0x5cb0_a9dd, 0x76f9_88db, 0x4d2c_6dfd, 0x5338_0d13, 0x650a_7355,
-    0x766a_0abb, 0x4ed8_aa4b, 0x682e_6ff3, 0x748f_82ef,
+    0x7fe1_b5a3,
+    0x4f1b_bcdd,
+    0x6a09_e667,
+    0x5be0_cd19,
+    0x510e_527f,
+    0x7137_4491,
+    0x59f1_11f1,
+    0x428a_2f99,
+    0x550c_7dc3,
+    0x72be_5d75,
+    0x4a74_84ab,
+    0x5cb0_a9dd,
+    0x76f9_88db,
+    0x4d2c_6dfd,
+    0x5338_0d13,
+    0x650a_7355,
+    0x766a_0abb,
+    0x4ed8_aa4b,
+    0x682e_6ff3,
+    0x748f_82ef,
 ];
 
 /// A change of any one word always changes the result, and so does any other change but for chance.

@@ -1,6 +1,8 @@
 //! Fast forms of the derived encodings of payments. They write the same bytes, as the ledger's tests check.
 
-use crate::encoding::{Checksum, Decoder, Sink, check_value_of, encode, weighted_check, with_frame};
+use crate::encoding::{
+    Checksum, Decoder, Sink, check_value_of, encode, weighted_check, with_frame,
+};
 use crate::{
     HoldEvent, HoldNews, Leg, LinkedLegs, Notice, Payment, PaymentStep, PostingCause,
     PostingDetail, Reference, StepAction, StepDecision, StepOutcome, Timestamp, TransferId,
@@ -116,7 +118,10 @@ impl StepDecision {
 
     /// The same for a decision that has not been put together, which would copy its step.
     #[inline(always)]
-    pub fn write_parts((step, outcome, time): (&PaymentStep, StepOutcome, Timestamp), sink: &mut impl Sink) {
+    pub fn write_parts(
+        (step, outcome, time): (&PaymentStep, StepOutcome, Timestamp),
+        sink: &mut impl Sink,
+    ) {
         step.write(sink);
         match outcome {
             StepOutcome::Settled => sink.byte(0),
