@@ -144,3 +144,40 @@ impl Books {
         state.payments.stable_archive.note_end(state.epoch, archive_end);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use model::DeclineReason;
+
+    use super::*;
+    use crate::messages::codec::tests::requests;
+
+    /// Every other value that differs from this one in one bit of its encoding.
+    fn flipped<T>(value: T) -> impl Iterator<Item = T>
+    where
+        T: serde::Serialize + serde::de::DeserializeOwned + PartialEq,
+    {
+        let bytes = postcard::to_stdvec(&value).unwrap();
+        (0..8 * bytes.len()).filter_map(move |bit| {
+            let mut bytes = bytes.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            postcard::from_bytes(&bytes).ok().filter(|other| *other != value)
+        })
+    }
+
+    #[test]
+    fn any_flipped_bit_in_a_step_changes_the_check_values_of_its_request_and_its_decision() {
+        use StepOutcome::*;
+        let outcomes = [Settled, Declined(DeclineReason::Overflow), Held, Voided, Expired];
+        let of_decision = |RecentStep { decision: it, origin }| {
+            check_value_of_step((&it.step, it.outcome, it.time), origin)
+        };
+        for (request, outcome) in requests().take(200).zip(outcomes.into_iter().cycle()) {
+            assert!(flipped(request).count() > 200);
+            assert!(flipped(request).all(|other| other.check_value() != request.check_value()));
+            let decision = StepDecision { step: request.step, outcome, time: Timestamp(9) };
+            let recent = RecentStep { decision, origin: request.basis.map(|_| request.origin) };
+            assert!(flipped(recent).all(|other| of_decision(other) != of_decision(recent)));
+        }
+    }
+}

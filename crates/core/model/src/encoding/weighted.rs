@@ -1,7 +1,7 @@
 //! A quick check value for a value of fixed size that lies in memory. It is never stored or sent.
 //!
 //! A step is compared with its check value about ten times on its way through the passes. A [`Checksum`](super::Checksum)
-//! takes four instructions for a word, each of which waits for the one before. This takes two, and none waits.
+//! must finish one word's multiplication before it can begin the next. Here no multiplication waits for another.
 
 /// They are odd, so no change within one word is lost. They differ, so exchanging two words shows too. They fit in 31
 /// bits, so that each is a part of its instruction.
@@ -35,11 +35,13 @@ pub fn weighted_check<const N: usize>(words: [u64; N]) -> u64 {
     // It does not begin at zero, so that memory which has been zeroed does not fit its check value.
     let mut sum = 0x243f_6a89_u64;
     for place in 0..N {
-        sum = sum.wrapping_add(words[place].wrapping_mul(FACTORS[place]));
+        // A product loses high bits. Without the rotation, flips of the highest bit in two words would cancel out.
+        sum = sum.rotate_left(23).wrapping_add(words[place].wrapping_mul(FACTORS[place]));
     }
     // Callers add these results up, or weigh them again. Without this reversible step, a change in one value
     // could be made up for by the opposite change in another.
-    (sum ^ sum >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    let mixed = sum.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    mixed ^ mixed >> 32
 }
 
 #[cfg(test)]
