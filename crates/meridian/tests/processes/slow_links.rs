@@ -5,6 +5,7 @@ use service::Caller;
 
 use crate::harness::{TestDir, https, until};
 use crate::maintenance::status_at;
+use crate::recovery::await_site_a_serving_alone;
 
 fn await_service(dir: &TestDir) {
     until(|| ![Value::Null, "unavailable".into()].contains(&status_at(dir, "a1")["mode"]));
@@ -46,22 +47,34 @@ fn a_witness_behind_a_thin_link_returns_despite_2000_revocations() {
     await_service(&dir);
 }
 
+/// Restarts a lone site whose messages take this long to the witness, and as long again back.
+fn restart_a_lone_site_far_from_the_witness(delay_ms: u32, timeout_s: u32) {
+    let dir = TestDir::with_lab();
+    let transfer = "transfer --debit 1 --credit 2 --amount 1 --cluster lab.json --timeout";
+    dir.succeed("lab kill b --dir .");
+    await_site_a_serving_alone(&dir);
+    dir.succeed(&format!("{transfer} 60"));
+    dir.succeed("lab kill a --dir .");
+    dir.succeed(&format!("lab degrade a:witness --delay-ms {delay_ms} --dir ."));
+    dir.succeed("lab start a --dir .");
+    let (status, report) = dir.spawn(&format!("{transfer} {timeout_s}")).finish();
+    assert_eq!(status, Some(0), "the site has not resumed: {report}");
+}
+
+/// Each end's survey then lasts longer than the other end's handshake would usually wait.
+#[test]
+fn a_lone_site_resumes_after_a_restart_with_a_round_trip_of_600_ms_to_the_witness() {
+    restart_a_lone_site_far_from_the_witness(300, 60);
+}
+
 mod known_issues {
     use super::*;
 
     /// See journal/bugs/liveness-930-a-lone-site-restarts-far-from-the-witness.md.
     #[test]
-    #[ignore = "can pass by chance, since the cause is not traced"]
+    #[ignore = "waits out a timeout of 20 s"]
     #[should_panic(expected = "the site has not resumed")]
     fn a_lone_site_resumes_after_a_restart_however_far_the_witness_is() {
-        let dir = TestDir::with_lab();
-        let transfer = "transfer --debit 1 --credit 2 --amount 1 --cluster lab.json --timeout";
-        dir.succeed("lab kill b --dir .");
-        dir.succeed(&format!("{transfer} 60"));
-        dir.succeed("lab kill a --dir .");
-        dir.succeed("lab degrade a:witness --delay-ms 600 --dir .");
-        dir.succeed("lab start a --dir .");
-        let (status, report) = dir.spawn(&format!("{transfer} 20")).finish();
-        assert_eq!(status, Some(0), "the site has not resumed: {report}");
+        restart_a_lone_site_far_from_the_witness(600, 20);
     }
 }

@@ -280,10 +280,15 @@ impl Host {
     ///
     /// `claimed` has the addresses in the peer's topology, for a node that has been away so long that
     /// its own are of no use. Its own are still asked, or a thief would choose who is heard.
+    ///
+    /// `answer_time` is how long the peer's own opinion may take. If that is longer than a survey lasts, and too
+    /// few have answered, this waits for it. Both ends of a connection must have their answers during the same
+    /// attempt, and if each gave up early, they could have them by turns for ever.
     pub(crate) fn ask_about(
         self: &Arc<Self>,
         peer: &str,
         serial: Serial,
+        answer_time: Duration,
         claimed: impl FnOnce() -> Vec<(String, String)>,
     ) -> io::Result<()> {
         if self.contact.is_in_touch() {
@@ -306,7 +311,7 @@ impl Host {
         let mut last = self.contact.survey.lock().unwrap_or_else(PoisonError::into_inner);
         last.take_if(|(at, _)| at.elapsed() >= SURVEY_KEPT_FOR);
         let survey = || {
-            let opinions = self.survey(&routes, asker.majority());
+            let opinions = self.survey(&routes, asker.majority(), Duration::ZERO);
             (Instant::now(), opinions)
         };
         let opinions = last.get_or_insert_with(survey).1.clone();
@@ -314,10 +319,11 @@ impl Host {
         let mut opinions = believed(opinions, &self.gossip.policy());
         if !asker.has_heard_enough(&opinions, peer, serial)
             && let mut claimed = claimed()
-            && claimed.iter().any(|route| !routes.contains(route))
+            && (answer_time > SURVEY_TIMEOUT || claimed.iter().any(|it| !routes.contains(it)))
         {
             claimed.retain(|route| !routes.contains(route));
-            let answers = self.survey(&[&routes[..], &claimed].concat(), asker.majority());
+            let all = [&routes[..], &claimed].concat();
+            let answers = self.survey(&all, asker.majority(), answer_time);
             opinions = believed(answers, &self.gossip.policy());
         }
         if asker.has_heard_enough(&opinions, peer, serial) {
@@ -338,8 +344,14 @@ impl Host {
         Ok(())
     }
 
-    /// Asks these nodes for their policies, until the answers are conclusive or time is up.
-    fn survey(self: &Arc<Self>, routes: &[(String, String)], majority: usize) -> Vec<Opinion> {
+    /// Asks these nodes for their policies, until the answers are conclusive or time is up. Each node gets at least
+    /// `answer_time`.
+    fn survey(
+        self: &Arc<Self>,
+        routes: &[(String, String)],
+        majority: usize,
+        answer_time: Duration,
+    ) -> Vec<Opinion> {
         let (done, answers) = mpsc::channel();
         for route in routes {
             let (host, asked) = (self.clone(), route.clone());
@@ -350,9 +362,8 @@ impl Host {
         while !is_conclusive(&opinions, majority) {
             // Fewer than two opinions are of no use, so slow nodes then get more time.
             let patience = if opinions.len() < 2 { 3 * SURVEY_TIMEOUT } else { SURVEY_TIMEOUT };
-            let Ok(answer) = answers.recv_timeout(patience.saturating_sub(began.elapsed())) else {
-                break;
-            };
+            let left = patience.max(answer_time).saturating_sub(began.elapsed());
+            let Ok(answer) = answers.recv_timeout(left) else { break };
             // The key of a machine's predecessor must not displace the machine's own answer.
             opinions.retain(|it| it.serial != answer.serial);
             opinions.push(answer);
