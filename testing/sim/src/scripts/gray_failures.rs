@@ -38,7 +38,7 @@ scripts![
     large_site_with_slow_disks_is_evicted_as_soon: SixMachines,
     one_stall_of_a_site_or_the_link_evicts_nothing,
     failure_of_one_node_evicts_no_site,
-    lossy_link_gets_a_site_evicted: ProductionRoles,
+    lossy_link_gets_a_site_evicted,
     thin_link_gets_a_site_evicted,
     link_flaps_for_less_than_the_failure_timeout,
     slowness_below_the_threshold_is_reported_and_removes_nothing,
@@ -244,7 +244,7 @@ fn failure_of_one_node_evicts_no_site(world: &mut World) {
     check!(world.grant(W).number == 0, "one failed machine has cost the second copy");
 }
 
-pub(super) fn lossy_link_gets_a_site_evicted(world: &mut World) {
+fn lossy_link_gets_a_site_evicted(world: &mut World) {
     let per_mille = world.rng.within(50..=150);
     world.impair(A, B, Impairment::Loss { per_mille, resent_within: ms(200) });
     world.expect_eviction(None, "is evicted", ms(200));

@@ -55,7 +55,6 @@ known_issues![
     site_dies_just_after_a_learner_of_the_other_has_got_a_vote: ProductionRoles => "partitions settle transfers and",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
-    lossy_link_between_leaders_in_both_sites_costs_at_most_200_ms: RotatingRoles => "or a gap over 200ms",
     link_that_flaps_briefly_costs_one_pause => "flaps have each held a transfer up",
     leader_that_stalls_twice_a_second_hands_over_within_500_ms => "a1 still leads",
     site_that_stays_behind_while_leaders_change_keeps_few_fallbacks: ProductionRoles => "keeps [FallbackId",
@@ -71,11 +70,6 @@ fn leader_that_stalls_twice_a_second_hands_over_within_500_ms(world: &mut World)
 /// No finding covers the epochs between two leaders.
 fn site_that_stays_behind_while_leaders_change_keeps_few_fallbacks(world: &mut World) {
     super::long_grants::stay_behind_through_changes_of_leader(world, 6);
-}
-
-/// A partition whose leader was in the evicted site needs an election, and a split vote makes that late.
-fn lossy_link_between_leaders_in_both_sites_costs_at_most_200_ms(world: &mut World) {
-    super::gray_failures::lossy_link_gets_a_site_evicted(world);
 }
 
 /// The first flap looks like a single stall, which must not cost the second copy.

@@ -17,6 +17,7 @@ use crate::cluster_view::ClusterView;
 use crate::grant::Grant;
 use crate::health::report::Part;
 use crate::liveness::clock::Time;
+use crate::log_id::LogId;
 use crate::replica_status::{Backlog, ReplicaStatus};
 use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
@@ -35,6 +36,8 @@ pub struct Election {
     /// Whether nobody is worth waiting for. Either this replica has just pulled the longest log, or a candidate of
     /// the site that holds the grant has shown a shorter one, and is likely to need this vote.
     has_next_turn: bool,
+    /// The last term in which this replica gave up its campaign for a rival's.
+    yielded_in: u64,
 }
 
 impl Election {
@@ -61,8 +64,10 @@ impl Replica {
     pub(super) fn consider_campaign(&mut self, cluster: &mut ClusterView) {
         let own = self.status(cluster).without_stragglers();
         let own = self.with_missed_voters(cluster, &own).unwrap_or(own);
+        // A term that the site without the grant has begun will have no leader, so the holder need not wait for one.
         let term = cluster
             .data_statuses(self.group)
+            .filter(|&(node, _)| !cluster.is_excluded(node) || cluster.is_excluded(self.me))
             .map(|(_, status)| status.term)
             .fold(own.term, u64::max);
         let failed_terms =
@@ -171,6 +176,27 @@ impl Replica {
             && !own.reaches_floor
             && cluster.needs_witness(self.group, own.voters)
             && witness.is_some_and(|it| !it.rejoined && it.heard_commit.is_none())
+    }
+
+    /// Gives up this replica's pre-vote if a neighbour with a better claim has begun one too.
+    ///
+    /// A site that holds the grant needs all three of its replicas to elect a leader. They hear each other long before
+    /// the witness answers, and if two went on to ask for real votes, neither could win that term. A pre-vote promises
+    /// nothing, so giving it up is safe. The rival may be unable to win, so a replica yields only once in a term.
+    pub(super) fn yield_to_rival(&mut self, cluster: &ClusterView, rival: NodeId, last: LogId) {
+        let claim = |node, last| {
+            let rank = self.group_config.succession().position(|other| other == node);
+            (last, self.counted.all().has(node), Reverse(rank))
+        };
+        if self.raft.state == StateRole::PreCandidate
+            && self.election.yielded_in < self.raft.term
+            && claim(rival, last) > claim(self.me, self.log().last())
+        {
+            self.election.yielded_in = self.raft.term;
+            self.election.has_next_turn = false;
+            self.election.wait(cluster.now() + cluster.election_time(self.group));
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
     }
 
     pub fn campaign(&mut self, cluster: &mut ClusterView) {
