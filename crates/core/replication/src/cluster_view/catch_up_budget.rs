@@ -17,7 +17,7 @@ use super::ClusterView;
 use crate::liveness::clock::Time;
 use crate::packet::Heartbeat;
 use crate::topology::voters::NodeSet;
-use crate::topology::{GroupId, Location, NodeId};
+use crate::topology::{GroupId, Location, NodeId, Site};
 
 /// The queue on the link at which the budget neither grows nor shrinks.
 const QUEUE_TARGET: Duration = Duration::from_millis(3);
@@ -172,6 +172,18 @@ impl ClusterView {
             let mut statuses = self.topology.groups().filter_map(|group| self.status(node, group));
             statuses.any(|status| status.fetches_across)
         })
+    }
+
+    /// Whether this site lacks the grant, and cannot vote again in some group until a state transfer has ended.
+    pub fn awaits_copies_in(&self, site: Site) -> bool {
+        let awaits_a_copy = |group| {
+            let replicas = self.group_config(group).site(site);
+            let statuses = self.live_statuses(replicas, group);
+            let copying = statuses.filter(|(_, it)| it.needs_checkpoint || it.fetching > 0);
+            let copying: NodeSet = copying.map(|(node, _)| node).collect();
+            !copying.is_empty() && ((replicas & self.listening(group)) - copying).len() < 2
+        };
+        self.grant().excludes(site) && self.topology.groups().any(awaits_a_copy)
     }
 
     /// The group's replicas that are in contact, and have yet to copy some of its old history.

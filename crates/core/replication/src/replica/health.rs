@@ -184,7 +184,10 @@ impl Replica {
         let lately = leader.peers.caught_up_within(cluster.tuning().replace_after, cluster.now());
         let lately = (lately & leader.listening).with(self.group_config.witness);
         let is_in_contact = !(across & cluster.peers.alive()).is_empty();
-        leader.hold_down.note(is_back(lately, &self.group_config, other), is_in_contact, cluster);
+        // Every transfer waits for every log. So if this group gave its votes back to machines that are still copying
+        // another partition, all transfers would wait for their busy disks, and for each checkpoint that they install.
+        let is_back = is_back(lately, &self.group_config, other) && !cluster.awaits_copies_in(other);
+        leader.hold_down.note(is_back, is_in_contact, cluster);
     }
 
     /// The peers that are caught up, and the voters that were caught up a moment ago.

@@ -279,6 +279,25 @@ fn one_machine_keeps_the_link_busy_until_its_site_has_every_checkpoint() {
     }
 }
 
+/// Each copy takes longer than the hold-down.
+#[test]
+fn a_site_votes_in_no_group_while_it_is_copying_another() {
+    let mut world = far_behind();
+    world.fetch_time = 3 * SECOND;
+    world.start(SITE_B);
+    let is_outside = |world: &mut World, group| {
+        let voters = world.node(1).inspect(GroupId(group)).unwrap().voters;
+        voters.iter().all(|voter| !SITE_B.contains(&voter.0))
+    };
+    while world.fetches.len() < 3 * usize::from(GROUPS) {
+        world.run(100 * MS);
+        assert!((0..GROUPS).all(|group| is_outside(&mut world, group)), "{:?}", world.fetches);
+        assert!(world.now < 60 * SECOND, "the copies never end");
+    }
+    world.run(10 * SECOND);
+    assert_whole(&mut world);
+}
+
 #[test]
 fn a_stall_does_not_flood_a_site_that_is_copying() {
     let mut world = far_behind();
