@@ -1,4 +1,4 @@
-//! Keeps a state transfer to the other site within its part of the link's budget, which changes as it goes.
+//! Keeps a state transfer within the rate that replication allows it, which changes as it goes.
 
 use std::io::{self, Read, Write};
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -6,6 +6,9 @@
 //! Nobody tells a node how much the link can carry, so its budget follows the delay, as LEDBAT's does (RFC 6817). It
 //! grows while heartbeats cross as fast as ever, and shrinks once they meet a queue, which live traffic would meet too.
 //!
+//! The budget has a ceiling, so that commits usually meet no queue at all. While the other site has no votes, no commit
+//! crosses the link, and copies may go as fast as a machine can store them. The same goes for copies within that site.
+//!
 //! A link can also become longer or uneven by itself. So a budget that stays at its least pauses for a moment, and
 //! tolerates the delay that remains. A replica would otherwise fall further behind for ever.
 
@@ -27,6 +30,12 @@ const SHRINKAGE_MAX: f64 = 1.0 / 4.0;
 /// The parts of `Tuning::catch_up_bytes_per_s` at which the budget rests, and below which it never falls.
 const AT_REST: f64 = 1.0 / 32.0;
 const LEAST: f64 = 1.0 / 256.0;
+/// How many times `Tuning::catch_up_bytes_per_s` the budget may reach while no commit crosses the link.
+const CEILING_WITHOUT_COMMITS: f64 = 3.0;
+/// How many times that a node sends to one neighbour: while its site serves, and while that has no votes. Each is
+/// above the link's budget, because a site's last copy from a neighbour begins only when the link has brought everything.
+const TO_NEIGHBOUR: f64 = 1.6;
+const TO_NEIGHBOUR_WITHOUT_COMMITS: f64 = 4.0;
 /// The part of the budget that goes to state transfers, while there are any.
 const FOR_COPIES: f64 = 15.0 / 16.0;
 /// The queue is judged by the fastest round trip of this many ticks, so that a busy peer does not pass for one.
@@ -42,7 +51,7 @@ const DRIFT: Duration = Duration::from_micros(100);
 const PAUSES_AFTER_TICKS: u32 = 100;
 const PAUSE_TICKS: u32 = 60;
 
-/// Where a follower is, as seen from its leader.
+/// Where a replica that catches up is, as seen from the node that sends to it.
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub enum Distance {
     SameSite,
@@ -66,7 +75,7 @@ pub struct CatchUpBudget {
     tolerated: Duration,
     /// Indexed by `Distance`.
     shares: [Share; 2],
-    copy_rate: u64,
+    copy_rates: [u64; 2],
     earned_at: Time,
 }
 
@@ -96,11 +105,11 @@ impl CatchUpBudget {
         self.shares[distance as usize].claims += streams;
     }
 
-    pub fn copy_rate(&self) -> u64 {
-        self.copy_rate
+    pub fn copy_rate(&self, distance: Distance) -> u64 {
+        self.copy_rates[distance as usize]
     }
 
-    fn follow_delay(&mut self, is_used: bool) {
+    fn follow_delay(&mut self, is_used: bool, ceiling: f64) {
         if let Some(fastest) = self.this_tick.take() {
             self.recent.truncate(TICKS_KEPT - 1);
             self.recent.push_front(fastest);
@@ -128,7 +137,7 @@ impl CatchUpBudget {
         } else {
             -GROWTH_MAX / 2.0
         };
-        self.room = (self.room * (1.0 + change)).clamp(LEAST, 1.0);
+        self.room = (self.room * (1.0 + change)).clamp(LEAST, ceiling);
     }
 
     /// Returns whether this tick is part of a pause.
@@ -199,6 +208,15 @@ impl ClusterView {
         self.catch_up.shares.iter_mut().for_each(|it| it.earned += it.bytes_per_s * elapsed);
     }
 
+    /// Whether the other site holds the grant, and no group's leader counts on a voter of this one.
+    fn is_left_out(&self, site: Site) -> bool {
+        let has_no_votes = |group| {
+            let replicas = self.group_config(group).site(site);
+            self.newest_leader(group).is_some_and(|(_, it)| (it.voters.all() & replicas).is_empty())
+        };
+        self.grant().excludes(site) && self.topology.groups().all(has_no_votes)
+    }
+
     /// Sets the rates until the next tick, once the streams have made their claims.
     pub fn divide_catch_up_budget(&mut self) {
         let Some(site) = self.site_of(self.me) else { return };
@@ -206,12 +224,17 @@ impl ClusterView {
         // Other machines may lead too, and each takes the part of its groups.
         let led = self.statuses.iter().flatten().filter(|status| status.leads).count();
         let own_part = led as f64 / self.statuses.len() as f64;
+        let ceiling = if self.is_left_out(site.other()) { CEILING_WITHOUT_COMMITS } else { 1.0 };
+        let to_neighbour =
+            if self.is_left_out(site) { TO_NEIGHBOUR_WITHOUT_COMMITS } else { TO_NEIGHBOUR };
         let (budget, most) = (&mut self.catch_up, self.tuning.catch_up_bytes_per_s as f64);
         let [near, far] = budget.shares.each_mut().map(|it| take(&mut it.claims));
-        budget.follow_delay(far + copies > 0);
+        budget.follow_delay(far + copies > 0, ceiling);
         let link = most * budget.room;
-        let for_logs = if copies > 0 { link * (1.0 - FOR_COPIES) } else { link };
-        budget.copy_rate = (link * FOR_COPIES) as u64 / u64::from(copies.max(1));
+        // Entries cost the leader far more than a copy costs its source, so they keep the usual ceiling.
+        let for_logs = link.min(most) * if copies > 0 { 1.0 - FOR_COPIES } else { 1.0 };
+        let across = link * FOR_COPIES / f64::from(copies.max(1));
+        budget.copy_rates = [(most * to_neighbour) as u64, across as u64];
         let [to_near, to_far] = &mut budget.shares;
         let replayed = self.tuning.replay_bytes_per_s as f64;
         to_near.bytes_per_s = most.min(replayed) / f64::from(near.max(1));

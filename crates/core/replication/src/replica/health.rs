@@ -186,7 +186,8 @@ impl Replica {
         let is_in_contact = !(across & cluster.peers.alive()).is_empty();
         // Every transfer waits for every log. So if this group gave its votes back to machines that are still copying
         // another partition, all transfers would wait for their busy disks, and for each checkpoint that they install.
-        let is_back = is_back(lately, &self.group_config, other) && !cluster.awaits_copies_in(other);
+        let is_back =
+            is_back(lately, &self.group_config, other) && !cluster.awaits_copies_in(other);
         leader.hold_down.note(is_back, is_in_contact, cluster);
     }
 

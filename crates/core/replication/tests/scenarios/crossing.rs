@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_replication::{Effect, GroupId, Mode, NodeId, Packet, Tuning};
+use meridian_replication::{Distance, Effect, GroupId, Mode, NodeId, Packet, Tuning};
 
 use crate::world::{GROUPS, MS, SITE_A, SITE_B, WITNESS, World};
 use crate::{SECOND, assert_whole, short_logs};
@@ -296,6 +296,23 @@ fn a_site_votes_in_no_group_while_it_is_copying_another() {
     }
     world.run(10 * SECOND);
     assert_whole(&mut world);
+}
+
+#[test]
+fn copies_go_faster_only_while_no_commit_waits_for_the_site_that_gets_them() {
+    let rates_while_copying = |away: &[u8]| {
+        let mut world = World::founded(Tuning { replay_bytes_max: 400_000, ..Tuning::default() });
+        (world.payload_len, world.fetch_time) = (PAYLOAD_LEN as usize, 5 * SECOND);
+        world.kill(away);
+        world.run(8 * SECOND);
+        world.start(away);
+        world.run(4 * SECOND);
+        [(2, Distance::OtherSite), (2, Distance::SameSite), (4, Distance::SameSite)]
+            .map(|(node, distance)| world.node(node).copy_rate(distance).div_ceil(1_000_000))
+    };
+    assert_eq!(rates_while_copying(SITE_B), [225, 128, 320]);
+    let [across, near @ ..] = rates_while_copying(&[6]);
+    assert!(across <= 75 && near == [128; 2], "{across} {near:?}");
 }
 
 #[test]

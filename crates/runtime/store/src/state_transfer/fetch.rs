@@ -40,8 +40,8 @@ const POLL_GAP: Duration = Duration::from_millis(10);
 const ROUNDS_MAX: usize = 4;
 /// For each account, this much of the archive is copied while the source prepares the checkpoint, and this much while
 /// it is stored here.
-const COPIED_WHILE_PREPARING: u64 = 48;
-const COPIED_WHILE_STORING: u64 = 112;
+const COPIED_WHILE_PREPARING: u64 = 112;
+const COPIED_WHILE_STORING: u64 = 256;
 /// Less than this is copied in a moment.
 const DEFERRED_LEN_MIN: u64 = 8 << 20;
 

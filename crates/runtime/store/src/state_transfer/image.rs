@@ -12,11 +12,13 @@ use std::sync::mpsc::Receiver;
 use ledger::{ArchiveOffset, CheckpointImage, ImageExtent, ImageLayers, PartitionId};
 use node::disk::Checkpoint;
 
-use super::BYTES_PER_SECOND;
 use super::Failure::{self, Disk, Peer};
 use crate::checkpoint::{Author, CheckpointFile, Checkpoints, Header, Stack};
 use crate::control::{Control, Pacer};
 use crate::frame::{FrameReader, FrameWriter};
+
+/// How fast the image is written. The archive is being copied to the same disk meanwhile.
+const BYTES_PER_SECOND: u64 = 128_000_000;
 
 /// Many accounts are in several of the stack's increments, so only the image gives each changed one once.
 pub fn changes_since(checkpoint: &Stack, since: ImageExtent) -> io::Result<Vec<u8>> {

@@ -2,7 +2,7 @@
 //! another. `serve` runs at the source, and `fetch`, `backfill` and `repair` at the destination.
 //!
 //! A connection carries one request at a time, each followed by its answer, all as `frame` streams.
-//! Both ends verify checksums, so corruption does not spread. The source limits the rate.
+//! Both ends verify checksums, so corruption does not spread. The source's stream limits the rate.
 
 mod backfill;
 mod fetch;
@@ -28,10 +28,6 @@ pub use fetch::fetch;
 use receive::receive_records;
 pub use repair::repair;
 pub use serve::serve;
-
-/// A node fetches one partition at a time, so this is also the most that it takes in. It is well above the link's
-/// budget, because a site's last copy from a neighbour begins only when the link has brought everything.
-const BYTES_PER_SECOND: u64 = 128_000_000;
 
 #[derive(Deserialize, Serialize)]
 enum Request {

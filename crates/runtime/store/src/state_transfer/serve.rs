@@ -9,10 +9,10 @@ use std::time::Duration;
 use ledger::{ArchiveOffset, ImageExtent};
 
 use super::image::changes_since;
-use super::{BYTES_PER_SECOND, Holdings, Offer, Request};
+use super::{Holdings, Offer, Request};
 use crate::archive::Archive;
 use crate::checkpoint::Stack;
-use crate::control::Pacer;
+use crate::control::Control;
 use crate::files::STEP_LEN;
 use crate::frame::{self, FrameWriter};
 use crate::offload::digest;
@@ -33,7 +33,6 @@ fn answer<'a>(
     scope: &'a Scope<'a, '_>,
 ) -> io::Result<()> {
     let mut prepared = None;
-    let mut pacer = Pacer::new(&storage.control, BYTES_PER_SECOND);
     let partition_files = |partition| {
         storage.get(partition).ok_or_else(|| io::Error::other("no such partition here"))
     };
@@ -54,11 +53,11 @@ fn answer<'a>(
                 let prepared = prepared
                     .as_ref()
                     .ok_or_else(|| io::Error::other("no checkpoint is prepared"))?;
-                send_changes(&mut stream, prepared, &mut pacer)?;
+                send_changes(&mut stream, prepared, &storage.control)?;
             }
             Request::Archive { partition, from, to } => {
                 let archive = &partition_files(partition)?.archive;
-                send_records(&mut stream, storage, archive, from..to, &mut pacer)?;
+                send_records(&mut stream, storage, archive, from..to)?;
             }
             Request::Fingerprint { partition, from, to } => {
                 let archive = &partition_files(partition)?.archive;
@@ -86,7 +85,7 @@ fn answer<'a>(
             Request::Run { partition, salt, from } => {
                 let step = partition_files(partition)?.archive.read_run(salt, from);
                 frame::write_bytes(&mut stream, &step)?;
-                pacer.spend(step.len())?;
+                storage.control.check()?;
             }
             Request::Close => return Ok(()),
         }
@@ -114,7 +113,7 @@ fn prepare<'a>(
     Ok(prepared)
 }
 
-fn send_changes(stream: &mut impl Write, prepared: &Prepared, pacer: &mut Pacer) -> io::Result<()> {
+fn send_changes(stream: &mut impl Write, prepared: &Prepared, control: &Control) -> io::Result<()> {
     let changes = match prepared.recv_timeout(PREPARE_WAIT) {
         Err(RecvTimeoutError::Timeout) => return frame::write_value(stream, &false),
         ended => ended.map_err(io::Error::other)??,
@@ -123,7 +122,7 @@ fn send_changes(stream: &mut impl Write, prepared: &Prepared, pacer: &mut Pacer)
     let mut sent = FrameWriter::new(stream)?;
     for step in changes.chunks(STEP_LEN) {
         sent.write_all(step)?;
-        pacer.spend(step.len())?;
+        control.check()?;
     }
     sent.finish().map(drop)
 }
@@ -133,7 +132,6 @@ fn send_records(
     storage: &Storage,
     archive: &Archive,
     mut wanted: Range<ArchiveOffset>,
-    pacer: &mut Pacer,
 ) -> io::Result<()> {
     while !wanted.is_empty() {
         let from = wanted.start;
@@ -148,7 +146,7 @@ fn send_records(
         if is_stuck {
             break;
         }
-        pacer.spend(batch.bytes.len())?;
+        storage.control.check()?;
         wanted.start = batch.end;
     }
     Ok(())
