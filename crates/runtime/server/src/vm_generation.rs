@@ -26,12 +26,15 @@ const FLAGS_AT: u64 = 24;
 const HAS_COUNTER: u64 = 1 << 8;
 const COUNTER_AT: u64 = 104;
 
+pub(crate) fn has_hypervisor() -> bool {
+    // An operator who names a device says that there is a hypervisor, even one that hides itself.
+    std::env::var_os(VMCLOCK_VARIABLE).is_some()
+        || !fs::read_to_string("/proc/cpuinfo").is_ok_and(|text| shows_bare_metal(&text))
+}
+
 /// Whether this machine could go back to a snapshot with its memory, and nothing would say so.
 pub(crate) fn can_be_reverted(generation: Option<&VmGeneration>) -> bool {
-    // An operator who names a device says that there is a hypervisor, even one that hides itself.
-    let is_bare_metal = std::env::var_os(VMCLOCK_VARIABLE).is_none()
-        && fs::read_to_string("/proc/cpuinfo").is_ok_and(|text| shows_bare_metal(&text));
-    let can_be_reverted = generation.is_none() && !is_bare_metal;
+    let can_be_reverted = generation.is_none() && has_hypervisor();
     if can_be_reverted {
         tracing::info!(
             "this may be a virtual machine without a generation counter, so a freeze of over a second counts as a restart"

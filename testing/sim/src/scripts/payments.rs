@@ -1,6 +1,8 @@
 //! Scripts for payments. Each switches to their rules under load. `invariants::payments` judges every
 //! reply, so a script need only bring its race about, and say which side must win.
 
+use std::time::Duration;
+
 use ledger::DeclineReason::{AccountBlocked, AccountClosed, InsufficientFunds, Overflow};
 use ledger::StepOutcome::{self, Declined, Expired, Held, Settled, Voided};
 use ledger::{
@@ -51,6 +53,8 @@ scripts![
     payment_that_is_held_up_beyond_its_deadline_does_not_settle_by_slow_clocks,
     wrong_clock_at_the_witness_is_reported_and_stops_no_hold_after_a_restart,
     lone_site_that_was_suspended_lets_no_deadline_pass,
+    lone_site_on_bare_metal_takes_one_trip_to_the_witness_for_a_step: BareMetal,
+    lone_site_of_virtual_machines_takes_two_trips_to_the_witness_for_a_step,
     hold_outlasts_a_power_loss_and_a_site,
     old_transfer_is_returned_from_the_archive,
     plain_transfer_and_lookup_meet_the_id_of_a_hold,
@@ -525,6 +529,36 @@ fn lone_site_that_was_suspended_lets_no_deadline_pass(world: &mut World) {
     world.run(ms(1_500));
     let call = pay_at_within(world, A1, 60_000);
     expect_outcome(world, call, Settled);
+}
+
+fn lone_site_on_bare_metal_takes_one_trip_to_the_witness_for_a_step(world: &mut World) {
+    expect_trips_to_the_witness(world, 1);
+}
+
+/// The first trip shows that the site has not been suspended, which the second could no longer undo.
+fn lone_site_of_virtual_machines_takes_two_trips_to_the_witness_for_a_step(world: &mut World) {
+    expect_trips_to_the_witness(world, 2);
+}
+
+/// The witness is so far away that all else in a hold or a post takes less than one more round trip.
+fn expect_trips_to_the_witness(world: &mut World, trips: u32) {
+    super::degraded::lose_site_b(world);
+    world.begin_payments();
+    world.stop_load();
+    world.impair(A, W, world.queue(ms(30), Duration::ZERO));
+    world.wait(2000..=2100);
+    let round_trip = 2 * (world.setup.to_witness + ms(30));
+    let step = first_step(world, 0, &[(1, 10)], Deadline::default(), 60);
+    let post = PaymentCall::FollowUp(step.payment.id, POST);
+    for (call, outcome) in [(PaymentCall::Begin(step), Held), (post, Settled)] {
+        let call = send(world, A2, call);
+        expect_outcome(world, call, outcome);
+        let sent = &world.clients.calls[call.0 as usize];
+        let took = sent.reply.as_ref().expect("it has an outcome").0 - sent.at;
+        let is_right = (trips * round_trip..(trips + 1) * round_trip).contains(&took);
+        check!(is_right, "a step took {took:?}, and a round trip takes {round_trip:?}");
+        world.wait(300..=400);
+    }
 }
 
 fn machines_that_all_boot_with_one_wrong_time_expire_no_hold_and_decide_no_deadline(

@@ -1,8 +1,10 @@
 //! Holds back the steps that depend on the time, until another location has been asked for its clock.
 //!
 //! A machine may have been suspended with both its clocks, and nothing else would show that a deadline has passed.
-//! A lone site asks the witness before every such step, since all its machines may have been. While both sites serve,
-//! only a step that is nearly due waits: see `probes`.
+//! While both sites serve, the other site would show a long suspension, so only a step that is nearly due waits: see
+//! `probes`. A lone site asks the witness before every such step, since all its machines may have been suspended. That
+//! round trip comes before the commit's own, and doubles the step's time. Only a hypervisor can stop both clocks, so
+//! a leader without one still asks only for a step that is nearly due.
 //!
 //! To the rest of the node that is a delay in the network.
 
@@ -20,14 +22,19 @@ const ASK_EVERY: Time = Time::from_millis(1);
 
 type Addressed = (PartitionId, Batch);
 
-#[derive(Default)]
 pub(crate) struct UncheckedSteps {
+    /// See [`crate::Tuning::has_hypervisor`].
+    has_hypervisor: bool,
     /// Each with its time of arrival.
     batches: VecDeque<(Time, Addressed)>,
     asked_at: Time,
 }
 
 impl UncheckedSteps {
+    pub fn new(has_hypervisor: bool) -> Self {
+        Self { has_hypervisor, batches: VecDeque::new(), asked_at: Time::ZERO }
+    }
+
     /// Returns the batch, unless it must wait.
     pub fn pass(
         &mut self,
@@ -39,7 +46,8 @@ impl UncheckedSteps {
             let is_near = |limit| Clocks::is_near(clocks.entry_time(now), limit);
             commands.iter().filter_map(limit_of).any(is_near)
         };
-        let must_wait = match (&batch.1, clocks.is_checked_by_witness()) {
+        let may_have_lost_any_time = self.has_hypervisor && clocks.is_checked_by_witness();
+        let must_wait = match (&batch.1, may_have_lost_any_time) {
             (Batch::Plain(commands, _), true) => commands.iter().any(depends_on_the_time),
             (Batch::Plain(commands, _), false) => is_any_near(commands),
             (Batch::Packed(packed), true) => packed.timing().matters,

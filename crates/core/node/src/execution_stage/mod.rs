@@ -101,7 +101,7 @@ impl ExecutionStage {
             exchange: Exchange::default(),
             clocks: CachedClocks::new(clocks),
             lacks_time: false,
-            unchecked_steps: UncheckedSteps::default(),
+            unchecked_steps: UncheckedSteps::new(config.tuning.has_hypervisor),
             announced: Epoch::default(),
             leaving: Vec::new(),
             gateway: GatewayLink::default(),
