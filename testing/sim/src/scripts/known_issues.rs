@@ -53,12 +53,33 @@ known_issues![
     silent_learner_returns_after_a_voter_has_died_soon_after_the_witness: ProductionRoles => "partitions settle transfers",
     lone_site_gets_a_machine_back_while_the_witness_is_down: ProductionRoles => "partitions settle transfers and",
     site_dies_just_after_a_learner_of_the_other_has_got_a_vote: ProductionRoles => "partitions settle transfers and",
+    six_nodes_serve_again_although_the_lone_sites_witness_has_died => "partitions settle transfers",
+    site_serves_without_a_vouch_if_the_other_dies_while_the_witness_restarts => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
     link_that_flaps_briefly_costs_one_pause => "flaps have each held a transfer up",
     leader_that_stalls_twice_a_second_hands_over_within_500_ms => "a1 still leads",
     site_that_stays_behind_while_leaders_change_keeps_few_fallbacks: ProductionRoles => "keeps [FallbackId",
 ];
+
+/// The witness may only be cut off, and would then be the word for disks from before what the six commit.
+fn six_nodes_serve_again_although_the_lone_sites_witness_has_died(world: &mut World) {
+    lose_site_b(world);
+    world.kill(W);
+    world.start(B);
+    world.wait(3000..=3100);
+    world.expect_service();
+}
+
+/// The witness may be on an earlier disk, and may have given site B a grant since.
+fn site_serves_without_a_vouch_if_the_other_dies_while_the_witness_restarts(world: &mut World) {
+    world.kill(W);
+    world.wait_about_a_second();
+    world.kill(B);
+    world.start(W);
+    world.wait(3000..=3100);
+    world.expect_service();
+}
 
 /// Until the second stall, the first looks like a hiccup, which must cause no election.
 fn leader_that_stalls_twice_a_second_hands_over_within_500_ms(world: &mut World) {
