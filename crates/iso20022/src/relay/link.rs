@@ -36,6 +36,8 @@ const PING_AFTER: Duration = Duration::from_millis(250);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// A relay that has given no answer for this long may still give one, but callers look elsewhere too.
 pub const STALLED_AFTER: Duration = Duration::from_millis(200);
+/// A relay that has taken that long over a call is asked last for this long.
+const SLOWNESS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// A message, or a page of a listing.
 const ANSWER_BYTES_MAX: usize = 1 << 20;
@@ -52,6 +54,21 @@ pub enum Lane {
     Payments,
     /// For what does not expire, such as statements and recalls. It is narrow, so that it cannot fill the line.
     Background,
+}
+
+/// The places of the reads that are in flight.
+pub struct Lanes([Arc<Semaphore>; 2]);
+
+impl Default for Lanes {
+    fn default() -> Self {
+        Self([READS_FOR_PAYMENTS_MAX, READS_IN_BACKGROUND_MAX].map(|it| Semaphore::new(it).into()))
+    }
+}
+
+impl Lanes {
+    pub fn of(&self, lane: Lane) -> &Arc<Semaphore> {
+        &self.0[lane as usize]
+    }
 }
 
 /// What one relay says about a message.
@@ -76,8 +93,9 @@ pub struct Link {
 
 struct Traffic {
     writes: Arc<Semaphore>,
-    payments: Arc<Semaphore>,
-    background: Arc<Semaphore>,
+    reads: Lanes,
+    /// When a read last ended that had been in flight for [`STALLED_AFTER`].
+    was_slow_at: Mutex<Option<Instant>>,
     /// Since when someone has waited for a message without any arriving.
     silent_since: Mutex<Option<Instant>>,
     /// Whether the last listing failed, so that only the first failure of a series is logged.
@@ -87,6 +105,17 @@ struct Traffic {
 impl Traffic {
     fn silent_since(&self) -> MutexGuard<'_, Option<Instant>> {
         self.silent_since.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn was_slow_at(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.was_slow_at.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn note_read(&self, sent_at: Instant, has_answer: bool) {
+        self.silent_since().take_if(|_| has_answer);
+        if sent_at.elapsed() >= STALLED_AFTER {
+            *self.was_slow_at() = Some(Instant::now());
+        }
     }
 }
 
@@ -105,8 +134,8 @@ impl Link {
     fn new(address: Arc<str>, state: watch::Receiver<State>) -> Self {
         let traffic = Traffic {
             writes: Semaphore::new(WRITES_MAX).into(),
-            payments: Semaphore::new(READS_FOR_PAYMENTS_MAX).into(),
-            background: Semaphore::new(READS_IN_BACKGROUND_MAX).into(),
+            reads: Lanes::default(),
+            was_slow_at: Mutex::default(),
             silent_since: Mutex::default(),
             cannot_list: AtomicBool::new(false),
         };
@@ -127,6 +156,11 @@ impl Link {
         self.state.borrow().as_ref()?.as_ref().ok()?.1
     }
 
+    /// When the relay was last slow to answer a read, unless that is long ago.
+    pub fn was_slow_at(&self) -> Option<Instant> {
+        self.traffic.was_slow_at().filter(|at| at.elapsed() < SLOWNESS_REMEMBERED_FOR)
+    }
+
     /// Await this beside [`Self::get`]. It returns once the relay has answered no such call for a while.
     /// It does not return while a queue moves, however long that is, since asking a second relay over the same
     /// line would only double the traffic.
@@ -143,19 +177,15 @@ impl Link {
     /// Returns whether the relay has these bytes under the key, and not others.
     pub async fn put(&self, key: &str, to: MemberId, message: Bytes) -> Result<bool> {
         let path = format!("/v1/messages/{key}?to={to}");
-        match self.call(&self.traffic.writes, (Method::PUT, path, message), |_| {}).await? {
+        match self.call(&self.traffic.writes, (Method::PUT, path, message), |_, _, _| {}).await? {
             (StatusCode::CONFLICT, _) => Ok(false),
             answer => success(answer).map(|_| true),
         }
     }
 
     pub async fn get(&self, sender: MemberId, key: &str, lane: Lane) -> Result<Answer> {
-        let places = match lane {
-            Lane::Payments => &self.traffic.payments,
-            Lane::Background => &self.traffic.background,
-        };
         let request = read(format!("/v1/messages/{sender}/{key}"));
-        match self.call(places, request, |traffic| *traffic.silent_since() = None).await? {
+        match self.call(self.traffic.reads.of(lane), request, Traffic::note_read).await? {
             (StatusCode::NOT_FOUND, _) => Ok(Answer::Lacks),
             (StatusCode::SERVICE_UNAVAILABLE, body) if json_in(&body)["reason"] == CATCHING_UP => {
                 Ok(Answer::LacksSoFar)
@@ -167,7 +197,10 @@ impl Link {
     /// `what` is `recalls` or `messages`.
     pub async fn list(&self, what: &str, after: Position) -> Result<Listing> {
         let request = read(format!("/v1/{what}?after={}", after.0));
-        let answer = self.call(&self.traffic.background, request, |_| {}).await.and_then(success);
+        let answer = self
+            .call(self.traffic.reads.of(Lane::Background), request, |_, _, _| {})
+            .await
+            .and_then(success);
         let was_failing = self.traffic.cannot_list.swap(answer.is_err(), Relaxed);
         if let (Err(why), false, true) = (&answer, was_failing, self.is_up()) {
             tracing::warn!("the relay at {} does not list its {what}: {why:#}", self.address);
@@ -189,13 +222,15 @@ impl Link {
         &self,
         places: &Arc<Semaphore>,
         request: Call,
-        on_answer: fn(&Traffic),
+        on_end: fn(&Traffic, Instant, bool),
     ) -> Result<(StatusCode, Bytes)> {
         let place = places.clone().acquire_owned().await?;
         let (requests, traffic) = (self.requests()?, self.traffic.clone());
         let call = async move {
-            let _place = place;
-            exchange(requests, request, CALL_TIMEOUT).await.inspect(|_| on_answer(&traffic))
+            let (_place, sent_at) = (place, Instant::now());
+            let answer = exchange(requests, request, CALL_TIMEOUT).await;
+            on_end(&traffic, sent_at, answer.is_ok());
+            answer
         };
         tokio::spawn(call).await?
     }

@@ -20,7 +20,7 @@ use service::Caller;
 use tokio::time::{Instant, sleep};
 
 use self::copying::Copier;
-pub(crate) use self::link::{Answer, Lane, Link, STALLED_AFTER};
+pub(crate) use self::link::{Answer, Lane, Lanes, Link, STALLED_AFTER};
 pub(crate) use self::protocol::{Envelope, Position, RECALL_PREFIX, is_digest};
 use self::readers::Readers;
 pub use self::revocations::REVOCATION_LEASE;

@@ -10,6 +10,7 @@
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -25,7 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 use wire::Problem;
 
 use crate::http::retry;
-use crate::relay::{Answer, Lane, Link, STALLED_AFTER, is_digest};
+use crate::relay::{Answer, Lane, Lanes, Link, STALLED_AFTER, is_digest};
 
 /// How long the ledger's word on which site serves alone is used, before it is asked again.
 const GRANT_TRUSTED_FOR: Duration = Duration::from_millis(250);
@@ -66,6 +67,11 @@ pub struct Relays {
     member: MemberId,
     /// The nearest comes first.
     pub links: Vec<Link>,
+    /// Fetches queue here, and choose a relay only when their turn has come. In one relay's queue they would all
+    /// wait for that relay, however slow it had turned out to be.
+    lanes: Lanes,
+    /// How many milliseconds the latest answer to a fetch took, from whichever relay.
+    last_answer_ms: AtomicU64,
     /// Asks the ledger which site serves alone.
     ask_for_grant: Box<dyn Fn() -> BoxFuture<'static, Option<Site>> + Send + Sync>,
     last_grant: Mutex<Option<(Option<Site>, Instant)>>,
@@ -96,7 +102,14 @@ impl Relays {
             }
             .boxed()
         });
-        Ok(Self { member, links, ask_for_grant, last_grant: Mutex::default() })
+        Ok(Self {
+            member,
+            links,
+            lanes: Lanes::default(),
+            last_answer_ms: 0.into(),
+            ask_for_grant,
+            last_grant: Mutex::default(),
+        })
     }
 
     /// Succeeds once a quorum has these bytes on its disks. The other relays still get their copies.
@@ -134,7 +147,7 @@ impl Relays {
     }
 
     /// Asks one relay after another, and goes on to the next as soon as one lacks the message or stalls.
-    /// Bytes that are not right count as none.
+    /// Those that have lately been slow come last. Bytes that are not right count as none.
     pub async fn fetch(
         &self,
         (sender, key): (MemberId, &str),
@@ -144,9 +157,15 @@ impl Relays {
         // A minority can have another text of a return, from an attempt that was never acknowledged.
         let enough = if is_digest(key) { 1 } else { self.links.len() / 2 };
         let get = async |link: &Link| {
-            link.get(sender, key, lane).await.map(|it| (it, link.site())).map_err(at(link))
+            let asked_at = Instant::now();
+            let answer = link.get(sender, key, lane).await.map_err(at(link))?;
+            self.last_answer_ms.store(asked_at.elapsed().as_millis() as u64, Relaxed);
+            Ok((answer, link.site()))
         };
-        let (mut unasked, mut asked) = (self.links.iter(), FuturesUnordered::new());
+        let _turn = self.lanes.of(lane).acquire().await;
+        let mut links = Vec::from_iter(&self.links);
+        links.sort_by_cached_key(|link| link.was_slow_at());
+        let (mut unasked, mut asked) = (links.into_iter(), FuturesUnordered::new());
         let mut votes = BTreeMap::<Bytes, usize>::new();
         let (mut sure, mut failures) = (Vec::new(), Vec::new());
         loop {
@@ -155,7 +174,7 @@ impl Relays {
             let answer = tokio::select! {
                 biased;
                 answer = asked.next() => answer,
-                () = stall_of(link) => None,
+                () = self.stall_of(link) => None,
             };
             let are_others_out = unasked.len() == 0 && (answer.is_none() || asked.is_empty());
             match answer {
@@ -201,6 +220,22 @@ impl Relays {
         Ok(relays)
     }
 
+    /// Returns once it is time to look beyond a relay that has just been asked. Without a link, every relay has been
+    /// asked, and those that have yet to answer get a little more time.
+    async fn stall_of(&self, link: Option<&Link>) {
+        let Some(link) = link else { return sleep(STALLED_AFTER).await };
+        let asked_at = Instant::now();
+        loop {
+            link.stall().await;
+            // If the other relays are as slow, the cause is this bank's own line, and a second call would only load it.
+            let usual = 2 * Duration::from_millis(self.last_answer_ms.load(Relaxed));
+            if asked_at.elapsed() >= usual {
+                return;
+            }
+            sleep(STALLED_AFTER).await;
+        }
+    }
+
     fn is_majority(&self, count: usize) -> bool {
         2 * count > self.links.len()
     }
@@ -224,14 +259,6 @@ impl Relays {
             Some((site, at)) if at.elapsed() < GRANT_TRUSTED_FOR => site,
             _ => last.insert(((self.ask_for_grant)().await, Instant::now())).0,
         }
-    }
-}
-
-/// Without a link, every relay has been asked, and those that have yet to answer get a little more time.
-async fn stall_of(link: Option<&Link>) {
-    match link {
-        Some(link) => link.stall().await,
-        None => sleep(STALLED_AFTER).await,
     }
 }
 

@@ -27,7 +27,14 @@ fn member() -> MemberId {
 
 fn relays_at(links: Vec<Link>, is_alone: bool) -> Relays {
     let ask_for_grant = Box::new(move || async move { is_alone.then_some(Site::A) }.boxed());
-    Relays { member: member(), links, ask_for_grant, last_grant: Mutex::default() }
+    Relays {
+        member: member(),
+        links,
+        lanes: Lanes::default(),
+        last_answer_ms: 0.into(),
+        ask_for_grant,
+        last_grant: Mutex::default(),
+    }
 }
 
 /// The first half are in site a, which is the one that may serve alone. A write is always of "text".
@@ -130,4 +137,21 @@ async fn a_backlog_on_a_thin_line_is_fetched_once_and_a_payment_passes_it() {
     assert!(backlog.iter().chain([&payment]).all(|it| *it == Fetched::Found("text".into())));
     assert!(carried_before_it < 200, "{carried_before_it}");
     assert_eq!(carried.load(Relaxed), BACKLOG + 1);
+}
+
+/// The nearest relay answers 30 messages a second, so it never stalls.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_does_not_wait_for_one_slow_relay() {
+    let line = Arc::new(Mutex::new(()));
+    let slow = Router::new().fallback(async move || {
+        let _turn = line.lock().await;
+        sleep(Duration::from_millis(33)).await;
+        "text"
+    });
+    let mut relays = relays(&[TEXT; 4], false).await;
+    relays.links[0] = Link::to_routes(slow, Some(Site::A)).await;
+    let began = Instant::now();
+    let fetch = |_| relays.fetch((member(), "key"), Lane::Payments, |_| true);
+    assert!(join_all((0..1_000).map(fetch)).await.iter().all(|it| matches!(it, Fetched::Found(_))));
+    assert!(began.elapsed() < Duration::from_secs(5), "{:?} of paused time", began.elapsed());
 }
