@@ -143,3 +143,20 @@ pub fn require_id_in_scripts(id: Option<TransferId>) -> anyhow::Result<()> {
     );
     Ok(())
 }
+
+/// The parser for an option whose text may begin with a hyphen.
+///
+/// In `--reference $REF --hold-seconds=30`, an empty variable would make the next option the text, and a hold would
+/// become a payment. So text that looks like an option must be joined to its own with `=`.
+pub fn free_text<T, E: Into<anyhow::Error>>(
+    parse: fn(&str) -> Result<T, E>,
+) -> impl Fn(&str) -> anyhow::Result<T> + Clone {
+    move |text| {
+        let is_an_option = text.starts_with("--") && std::env::args_os().any(|word| word == text);
+        anyhow::ensure!(
+            !is_an_option,
+            "that looks like an option; if it is the text, join the two with ="
+        );
+        parse(text).map_err(Into::into)
+    }
+}

@@ -4,15 +4,17 @@
 use ledger::Reference;
 use wire::text;
 
+use crate::arguments::free_text;
+
 #[derive(clap::Args)]
 #[group(multiple = false)]
 pub struct SearchArgs {
     /// Show only what has a reference that begins with this text, in the same case. Every page is read, so
     /// narrow the period if you can
-    #[arg(long, value_name = "PREFIX", allow_hyphen_values = true, value_parser = text::reference)]
+    #[arg(long, value_name = "PREFIX", allow_hyphen_values = true, value_parser = free_text(text::reference))]
     reference: Option<Reference>,
     /// Likewise for the ISO 20022 payments with this whole EndToEndId
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, value_parser = end_to_end_id)]
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, value_parser = free_text(end_to_end_id))]
     end_to_end_id: Option<Reference>,
 }
 

@@ -124,18 +124,12 @@ impl<const N: usize> CsvFile<N> {
         let needed = wanted.iter().filter(|&&(_, holds)| is_needed(holds));
         let names = Vec::from_iter(needed.map(|&(name, _)| name));
         let Header { delimiter, line, cells: header } = Header::likeliest(&start, &names);
-        // With line ends that the reader does not know, the whole file would pass for a header without rows.
-        let ends_a_line = |it: char| {
-            matches!(
-                it,
-                '\u{b}' | '\u{c}' | '\u{1c}'..='\u{1e}' | '\u{85}' | '\u{2028}' | '\u{2029}'
-            )
-        };
-        if let Some(end) = header.iter().flat_map(|cell| cell.chars()).find(|&it| ends_a_line(it)) {
-            let problem = format!(
-                "the lines seem to end with U+{:04X}; save the file with ordinary line ends",
-                u32::from(end)
-            );
+        // With line ends that the reader does not know, the whole file would pass for a header without rows. The
+        // rows' numbers give that away, whatever stands between the lines.
+        let has_numbers = header.iter().any(|cell| cell.parse::<i128>().is_ok());
+        let mut lines = start.split(|&byte| byte == b'\n').filter(|it| !it.trim_ascii().is_empty());
+        if has_numbers && lines.nth(1).is_none() {
+            let problem = "all of the file is on one line, which reads as a header; save it with ordinary line ends";
             return Err(BadFile::new(path, Some(line), problem));
         }
         let mut columns = wanted.map(|(name, holds)| Column { name, holds, at: None });
@@ -171,12 +165,6 @@ impl<const N: usize> CsvFile<N> {
             }
         }
         file.check_is_one_line()?;
-        // The same goes for a line end that is not even valid text, such as a mainframe's in ISO 8859-1.
-        if file.records.is_unfinished && file.ignored_columns().next().is_some() {
-            return Err(file.bad(
-                "the file has no line end, so all of it reads as a header; save it with ordinary line ends",
-            ));
-        }
         Ok(file)
     }
 
@@ -238,13 +226,9 @@ impl<const N: usize> CsvFile<N> {
         let Self { records, header, .. } = self;
         let (named, len) = (self.named(), records.len());
         let is_all_wanted = (0..named).all(|at| self.column_at(at).is_some());
-        let fits = if !is_all_wanted {
-            len == header.len()
-        } else if self.columns.iter().any(|it| it.holds == Holds::Seconds && it.at.is_some()) {
-            (named..=header.len()).contains(&len)
-        } else {
-            len >= named
-        };
+        let has_seconds =
+            self.columns.iter().any(|it| it.holds == Holds::Seconds && it.at.is_some());
+        let fits = if is_all_wanted && !has_seconds { len >= named } else { len == header.len() };
         if !fits || (named..len).filter_map(|at| records.get(at)).any(|it| !it.is_blank()) {
             let problem = format!("the row has {len} cells, but the header names {named} columns");
             return Err(self.bad(problem));

@@ -155,13 +155,19 @@ fn seconds_could_be_an_amounts_end_only_in_a_file_that_has_rows_without_them() {
     ] {
         assert!(read(rows).is_err_and(|error| error.contains(cause)), "{rows}");
     }
+    let with_a_last_comma = read_holds("credit,amount,hold,\n34,900,3600\n34,2,500,\n");
+    assert!(with_a_last_comma.is_err_and(|error| error.contains("line 2: the row has 3 cells")));
 }
 
 #[test]
 fn a_file_with_a_mainframes_line_ends_is_not_taken_for_a_header_without_rows() {
     // A byte that is not valid UTF-8 is read as the last of these.
-    for end in ['\u{85}', '\u{2028}', '\u{fffd}'] {
-        let read = read_holds(&format!("credit,amount,note{end}2,500,rent{end}"));
-        assert!(read.is_err_and(|error| error.contains("ordinary line ends")), "{end:?}");
+    for end in ['\u{85}', '\u{2028}', '\u{15}', '\0', '\u{fffd}'] {
+        for last in ["", "\n", "\r\n\r\n"] {
+            let read = read_holds(&format!("credit,amount,note{end}2,500,rent{end}{last}"));
+            assert!(read.is_err_and(|error| error.contains("ordinary line ends")), "{end:?}");
+        }
     }
+    assert_eq!(read_holds("credit,amount,note"), Ok(vec![]));
+    assert_eq!(read_holds("credit,amount,2026\n2,\"500\",x\n"), Ok(vec![(500, None)]));
 }

@@ -311,6 +311,9 @@ fn a_member_and_the_house_run_their_day_from_the_command_line() {
             id(number)
         )
     };
+    // A script's empty variable must not turn a hold into a payment.
+    let slip = pay(1, "--reference --hold-seconds=600 --cluster lab.json");
+    dir.refuse(&slip, "looks like an option");
     let (first, second) = (id(1), id(2));
     for (words, names, expected) in [
         (pay(1, "--hold-seconds 600 --linked 90:5 --reference A"), "outcome", "0 held"),
