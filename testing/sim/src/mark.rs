@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use replication::{Mark, MarkFound, NodeId};
 use uuid::Uuid;
 
-use crate::nodes;
+use crate::nodes::{self, Nodes};
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -18,11 +18,16 @@ pub enum MarkService {
     /// It works, but keeps the attempts to write waiting.
     Hangs,
     Down,
+    /// The nodes have been given no store.
+    Absent,
 }
 
 #[derive(Default)]
 pub struct MarkStore {
     pub service: MarkService,
+    /// The nodes whose disks have a note that the store was behind, and those with one that the witness was.
+    pub noted_by: Nodes,
+    pub witness_noted_by: Nodes,
     marks: BTreeMap<Uuid, Mark>,
 }
 
@@ -43,18 +48,23 @@ impl World<'_> {
         };
         let found = match store.service {
             MarkService::Forgets => MarkFound::of_nothing(),
-            MarkService::Down => {
-                MarkFound { fault: Some("it is down".into()), ..Default::default() }
-            }
+            MarkService::Absent => MarkFound::default(),
+            MarkService::Down => MarkFound {
+                fault: Some("it is down".into()),
+                has_places: true,
+                ..Default::default()
+            },
             MarkService::Hangs if own.is_some() => return process.mark_attempt = Some(own),
             MarkService::Works | MarkService::Hangs => {
                 let mark = store.marks.get(&machine.ledger).cloned();
                 if let Some(own) = own {
                     store.marks.entry(machine.ledger).or_default().raise_to(&own);
                 }
-                MarkFound { is_current: mark.is_some(), mark, fault: None }
+                let is_current = mark.is_some() && !store.noted_by.has(node);
+                MarkFound { is_current, mark, has_places: true, ..Default::default() }
             }
         };
-        stage.mark_raised(found);
+        let was_witness_behind = store.witness_noted_by.has(node);
+        stage.mark_raised(MarkFound { was_witness_behind, ..found });
     }
 }

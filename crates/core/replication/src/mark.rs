@@ -69,14 +69,24 @@ pub struct MarkFound {
     /// Whether that is as high as the ledger had got a second before it stopped. A place that could not be written
     /// for some time has a mark that is too low, and would not show that the disks have gone back.
     pub is_current: bool,
+    /// Whether this node has been given any place for the mark.
+    pub has_places: bool,
+    /// Whether the witness had heard of no commit for some seconds before this node stopped, as when it was cut off.
+    /// Its positions are then too low in the same way, although it may have run all the time.
+    pub was_witness_behind: bool,
     /// What is wrong, for an operator, if some place has failed.
     pub fault: Option<String>,
 }
 
 impl MarkFound {
+    /// The witness's name in a node's note of the places that are behind. No store's name has a space.
+    pub const WITNESS: &str = "the witness";
+    /// This stands in that note if the node has been raising no mark at all.
+    pub const EVERY_STORE: &str = "every store";
+
     /// A mark that is taken for current, and that any disks reach.
     pub fn of_nothing() -> Self {
-        Self { mark: Some(Mark::default()), is_current: true, fault: None }
+        Self { mark: Some(Mark::default()), is_current: true, ..Self::default() }
     }
 }
 

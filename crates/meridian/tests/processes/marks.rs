@@ -134,6 +134,21 @@ fn a_mark_that_could_not_be_raised_before_the_stop_is_no_word() {
     await_a_wait_for(&dir, "a current mark");
 }
 
+/// Its disks could be copies from before an earlier first start, and only the mark would show that.
+#[test]
+fn a_restored_ledger_does_not_make_its_first_start_while_the_mark_cannot_be_read() {
+    let dir = start_lab(1);
+    dir.succeed("backup take --to backups --cluster lab.json");
+    let old = dir.cluster().id;
+    lab(&dir, &["kill all"]);
+    unmount_the_mark(&dir);
+    let restore = dir.spawn("lab restore --from backups --dir .");
+    until(|| config::Cluster::load(&dir.path().join("lab.json")).is_ok_and(|it| it.id != old));
+    await_a_wait_for(&dir, "a current mark");
+    mount_the_mark(&dir);
+    assert_eq!(restore.finish().0, Some(0));
+}
+
 #[test]
 fn a_recovery_does_not_rely_on_a_witness_that_has_restarted_since_the_lone_site_was_lost() {
     let dir = start_lab(1);

@@ -3,7 +3,7 @@
 //!
 //! A store that could not be written for some time has a mark that is too low. It would let disks pass that have gone
 //! back to any moment of that time. So a node notes such stores on its own disk, and every copy of that disk from that
-//! time then says that they are not to be relied on.
+//! time then says that they are not to be relied on. The same goes for a witness that has been cut off.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use config::Cluster;
+use ledger::Rules;
 use node::ReplicationStage;
 use objects::{MarkCopy, Stores};
 use replication::{Mark, MarkFound};
@@ -20,14 +21,15 @@ use uuid::Uuid;
 
 use crate::object_stores::open_mark_stores;
 
-/// The file in the data directory that lists the stores which are behind, one on each line.
+/// The file in the data directory that lists the places which are behind, one on each line.
 const NOTE: &str = "stores-behind-the-mark";
 /// How long a store may fail before it counts as behind. One that loses its power just before the nodes do must not.
 const BEHIND_AFTER: Duration = Duration::from_secs(5);
 
 /// The event loop's end of the thread.
 pub(crate) struct Marker {
-    requests: Sender<Option<Mark>>,
+    /// What to write, and what the witness has.
+    requests: Sender<(Option<Mark>, Mark)>,
     answers: Receiver<MarkFound>,
 }
 
@@ -37,14 +39,41 @@ impl Marker {
         let mut keeper = Keeper::new(stores, ledger, data, has_data);
         let ((requests, asked), (answer, answers)) = (mpsc::channel(), mpsc::channel());
         crate::spawn("mark", move || {
-            asked.iter().for_each(|own| drop(answer.send(keeper.raise(own, Instant::now()))));
+            for (own, of_witness) in asked {
+                let _ = answer.send(keeper.raise(own, of_witness, Instant::now()));
+            }
         });
         Self { requests, answers }
     }
 
     pub fn follow(&self, stage: &mut ReplicationStage) {
         self.answers.try_iter().for_each(|found| stage.mark_raised(found));
-        stage.mark_to_raise().into_iter().for_each(|own| drop(self.requests.send(own)));
+        if let Some(own) = stage.mark_to_raise() {
+            let _ = self.requests.send((own, stage.mark_of_witness()));
+        }
+    }
+}
+
+/// A store or the witness, after one attempt to raise the mark.
+struct Place {
+    name: String,
+    found: Option<Mark>,
+    /// What to tell operators, unless it is known to have the mark of this attempt.
+    fault: Option<String>,
+}
+
+impl Place {
+    fn of_store(MarkCopy { store, found, fault }: &MarkCopy) -> Self {
+        let fault =
+            fault.as_ref().map(|it| format!("cannot raise the mark in the store {store}: it {it}"));
+        Self { name: store.clone(), found: found.as_deref().and_then(decode), fault }
+    }
+
+    fn of_witness(has: Mark, own: &Mark) -> Self {
+        let fault =
+            "the witness has not heard of the latest commits, so a full stop would need the mark";
+        let fault = (!has.covers(own)).then(|| fault.into());
+        Self { name: MarkFound::WITNESS.into(), found: Some(has), fault }
     }
 }
 
@@ -80,7 +109,7 @@ impl Keeper {
         }
     }
 
-    fn raise(&mut self, own: Option<Mark>, now: Instant) -> MarkFound {
+    fn raise(&mut self, own: Option<Mark>, of_witness: Mark, now: Instant) -> MarkFound {
         let raise = |stored: Option<&[u8]>| {
             let mut mark = match stored.and_then(decode) {
                 // The node has yet to compare it with its logs, and it may be the only evidence of a loss.
@@ -93,10 +122,11 @@ impl Keeper {
         let copies = self.stores.as_ref().map(|stores| stores.raise_mark(self.ledger, raise));
         let copies = copies.unwrap_or_default();
         // An empty disk has no note. Its site must still be able to give the word, or it could never be refilled.
-        let is_behind = |store: &String| {
+        let is_behind = |store: &str| {
             self.behind.as_ref().map_or(self.is_note_unreadable, |it| it.contains(store))
         };
-        let mut found = summarise(&copies, is_behind);
+        let mut found = summarise(&copies, |it| is_behind(it) || is_behind(MarkFound::EVERY_STORE));
+        found.was_witness_behind = is_behind(MarkFound::WITNESS);
         self.has_found_one |= found.mark.is_some();
         // These may be copies from before the upgrade, which only a store that answers can rule out.
         if self.is_first_run && found.fault.is_none() {
@@ -104,31 +134,39 @@ impl Keeper {
         }
         // Until this node has commits to write, it only reads, or gives a new ledger its empty mark.
         if let Some(own) = own.filter(|own| *own != Mark::default()) {
-            self.note_who_is_behind(&copies, &own, now);
+            let places = copies.iter().map(Place::of_store);
+            self.note_who_is_behind(places.chain([Place::of_witness(of_witness, &own)]), &own, now);
             // Operators need not hear of a moment's trouble.
-            found.fault.take_if(|_| self.behind.iter().all(BTreeSet::is_empty));
+            found
+                .fault
+                .take_if(|_| self.behind.iter().flatten().all(|it| it == MarkFound::WITNESS));
         }
         found
     }
 
     /// A write that has timed out may still arrive, and so may another node's. So a store is judged by what it has.
-    fn note_who_is_behind(&mut self, copies: &[MarkCopy], own: &Mark, now: Instant) {
-        let mut behind = BTreeSet::new();
-        for MarkCopy { store, found, fault } in copies {
-            let found = found.as_deref().and_then(decode);
+    fn note_who_is_behind(
+        &mut self,
+        places: impl Iterator<Item = Place>,
+        own: &Mark,
+        now: Instant,
+    ) {
+        let mut behind =
+            BTreeSet::from_iter(self.stores.is_none().then(|| MarkFound::EVERY_STORE.to_owned()));
+        for Place { name, found, fault } in places {
             let has_caught_up =
                 |(_, owed): &(_, Mark)| found.as_ref().is_some_and(|it| it.covers(owed));
-            let has_caught_up = fault.is_none() || self.owed.get(store).is_some_and(has_caught_up);
+            let has_caught_up = fault.is_none() || self.owed.get(&name).is_some_and(has_caught_up);
             if has_caught_up {
-                self.owed.remove(store);
+                self.owed.remove(&name);
             }
             let Some(fault) = fault else { continue };
-            let (since, _) = self.owed.entry(store.clone()).or_insert_with(|| (now, own.clone()));
-            if self.behind.iter().any(|it| it.contains(store)) && !has_caught_up {
-                behind.insert(store.clone());
+            let (since, _) = self.owed.entry(name.clone()).or_insert_with(|| (now, own.clone()));
+            if self.behind.iter().any(|it| it.contains(&name)) && !has_caught_up {
+                behind.insert(name);
             } else if now >= *since + BEHIND_AFTER {
-                tracing::warn!(%fault, "cannot raise the mark in the store {store}");
-                behind.insert(store.clone());
+                tracing::warn!("{fault}");
+                behind.insert(name);
             }
         }
         let text = String::from_iter(behind.iter().map(|store| format!("{store}\n")));
@@ -147,12 +185,21 @@ pub fn read_mark(cluster: &Cluster) -> Result<(MarkFound, Vec<String>)> {
     Ok((summarise(&copies, |_| false), having.collect()))
 }
 
-/// The stores that the node of this data directory has last noted to be behind.
-pub(crate) fn stores_behind(data: &Path) -> std::io::Result<BTreeSet<String>> {
+/// The places on which a recovery must not rely, by the word of this data directory.
+///
+/// Until a disk has version 10, release 9 may have run on it. That raises no mark, and leaves the note as it was.
+pub(crate) fn not_to_be_relied_on(data: &Path, version: Option<Rules>) -> BTreeSet<String> {
+    let mut places = stores_behind(data).unwrap_or_default();
+    places.extend(version.filter(|&it| it < Rules::V10).map(|_| MarkFound::EVERY_STORE.into()));
+    places
+}
+
+/// The places that the node of this data directory has last noted to be behind.
+fn stores_behind(data: &Path) -> std::io::Result<BTreeSet<String>> {
     Ok(std::fs::read_to_string(data.join(NOTE))?.lines().map(str::to_owned).collect())
 }
 
-fn summarise(copies: &[MarkCopy], is_behind: impl Fn(&String) -> bool) -> MarkFound {
+fn summarise(copies: &[MarkCopy], is_behind: impl Fn(&str) -> bool) -> MarkFound {
     let (mut found, mut faults) = (MarkFound::default(), Vec::new());
     for MarkCopy { store, found: stored, fault } in copies {
         if let Some(mark) = stored.as_deref().and_then(decode) {
@@ -161,7 +208,8 @@ fn summarise(copies: &[MarkCopy], is_behind: impl Fn(&String) -> bool) -> MarkFo
         }
         faults.extend(fault.iter().map(|fault| format!("the mark's store {store} {fault}")));
     }
-    MarkFound { fault: (!faults.is_empty()).then(|| faults.join("; ")), ..found }
+    let fault = (!faults.is_empty()).then(|| faults.join("; "));
+    MarkFound { fault, has_places: !copies.is_empty(), ..found }
 }
 
 fn decode(stored: &[u8]) -> Option<Mark> {
@@ -174,13 +222,30 @@ mod tests {
 
     use super::*;
 
+    fn mark(index: u32) -> Vec<u8> {
+        let commit =
+            format!(r#"{{"position": {{"term": 2, "index": {index}}}, "fingerprint": 7}}"#);
+        format!(r#"{{"commits": {{"0": {commit}}}}}"#).into_bytes()
+    }
+
+    #[test]
+    fn a_copy_of_the_disk_says_that_the_witness_was_behind_once_it_has_stood_still_for_some_seconds()
+     {
+        let (data, began) = (tempfile::tempdir().unwrap(), Instant::now());
+        let start = || Keeper::new(None, Uuid::nil(), data.path(), true);
+        let mut keeper = start();
+        for second in 1..=30 {
+            // It is always a little behind, and hears nothing from the tenth second to the twentieth.
+            let heard = if (10..20).contains(&second) { 9 } else { second };
+            let [own, has] = [second + 1, heard].map(|it| decode(&mark(it)).unwrap());
+            keeper.raise(Some(own), has, began + second * Duration::from_secs(1));
+            let found = start().raise(None, Mark::default(), began);
+            assert_eq!(found.was_witness_behind, (14..20).contains(&second), "after {second} s");
+        }
+    }
+
     #[test]
     fn a_store_whose_writes_time_out_is_behind_only_if_they_do_not_arrive() {
-        let mark = |index: u32| {
-            let commit =
-                format!(r#"{{"position": {{"term": 2, "index": {index}}}, "fingerprint": 7}}"#);
-            format!(r#"{{"commits": {{"0": {commit}}}}}"#).into_bytes()
-        };
         let (data, began) = (tempfile::tempdir().unwrap(), Instant::now());
         let mut keeper = Keeper::new(None, Uuid::nil(), data.path(), false);
         for second in 1..=15 {
@@ -191,9 +256,11 @@ mod tests {
             };
             let (own, now) =
                 (decode(&mark(second + 2)).unwrap(), began + second * Duration::from_secs(1));
-            keeper.note_who_is_behind(&[copy("slow", second), copy("stuck", 1)], &own, now);
-            let expected = BTreeSet::from_iter((second > 5).then(|| "stuck".to_owned()));
-            assert_eq!(stores_behind(data.path()).unwrap(), expected, "after {second} s");
+            let copies = [copy("slow", second), copy("stuck", 1)];
+            keeper.note_who_is_behind(copies.iter().map(Place::of_store), &own, now);
+            let noted =
+                ["slow", "stuck"].map(|it| stores_behind(data.path()).unwrap().contains(it));
+            assert_eq!(noted, [false, second > 5], "after {second} s");
         }
     }
 }

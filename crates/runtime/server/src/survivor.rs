@@ -221,6 +221,7 @@ impl Survivor<'_> {
     fn describe(&self, contents: Contents) -> Result<Folder> {
         let Contents {
             identity,
+            version,
             sealed,
             in_use,
             plan,
@@ -248,6 +249,7 @@ impl Survivor<'_> {
         // A directory that `init` or `restore` made, and that no node has started on, has not
         // stored its topology.
         let has_data = log.bootstrap || !checkpoints.is_empty();
+        let has_served = !log.groups.is_empty() && !self.is_witness()?;
         let is_founder = has_data && self.cluster.topology_version == 0;
         let initial_topology =
             is_founder.then(|| setup::initial_topology(self.cluster)).transpose()?;
@@ -266,7 +268,10 @@ impl Survivor<'_> {
             superseded_by,
             key,
             archive_gaps,
-            stores_behind_mark: crate::mark::stores_behind(self.data).unwrap_or_default(),
+            stores_behind_mark: crate::mark::not_to_be_relied_on(
+                self.data,
+                version.filter(|_| has_served),
+            ),
             archives: archives.into_iter().map(extent).collect(),
             ..logs
         })

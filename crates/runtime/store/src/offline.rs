@@ -41,6 +41,8 @@ const READINGS_MAX: usize = 5;
 pub struct Contents {
     /// `None` if the directory is missing or empty.
     pub identity: Option<Identity>,
+    /// The stored version, likewise.
+    pub version: Option<ledger::Rules>,
     pub sealed: bool,
     pub in_use: bool,
     /// What [`Claim::store_plan`] was last given.
@@ -166,6 +168,7 @@ fn retry_if<T, E>(in_use: bool, read: impl Fn() -> Result<T, E>) -> Result<T, E>
 
 fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
     let Some((identity, sealed)) = data_dir.identity()? else { return Ok(Contents::default()) };
+    let version = Some(data_dir.read_version()?);
     let read = || {
         // This comes before the log, so that it never speaks for entries that the reading lacks.
         let up_to_date = read_note(data_dir)?;
@@ -200,6 +203,7 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
         }
         Ok(Contents {
             identity: Some(identity),
+            version,
             sealed,
             in_use: false,
             plan,

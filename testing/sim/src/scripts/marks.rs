@@ -18,6 +18,8 @@ scripts![
     power_fails_while_the_mark_is_down_and_the_ledger_waits_for_it_or_a_vouch,
     every_disk_goes_back_behind_the_mark,
     every_disk_goes_back_while_the_mark_is_down,
+    mark_is_no_word_although_some_machines_have_not_noted_that_it_was_behind,
+    witness_that_ran_on_is_no_word_if_the_disks_say_that_it_was_behind,
     every_disk_goes_back_to_a_copy_that_was_taken_during_the_last_stop,
     site_that_served_alone_goes_back_with_the_witness_while_the_other_runs_on,
     heir_that_took_over_goes_back_with_the_witness_while_the_former_holder_runs_on,
@@ -101,6 +103,32 @@ fn every_disk_goes_back_while_the_mark_is_down(world: &mut World) {
     world.expect_refusal_at(DATA);
     keep_a_mark(world);
     expect_a_wait_for_the_newest_disks(world, old);
+}
+
+/// The learners were down while the store failed.
+fn mark_is_no_word_although_some_machines_have_not_noted_that_it_was_behind(world: &mut World) {
+    keep_a_mark(world);
+    world.kill(ALL);
+    world.mark_store.noted_by = DATA - A3 - B3;
+    world.start(ALL);
+    expect_a_wait_for_a_vouch(world);
+}
+
+fn witness_that_ran_on_is_no_word_if_the_disks_say_that_it_was_behind(world: &mut World) {
+    world.kill(DATA);
+    (world.mark_store.service, world.mark_store.witness_noted_by) = (MarkService::Down, DATA);
+    world.start(DATA);
+    expect_a_wait_for_a_vouch(world);
+}
+
+fn expect_a_wait_for_a_vouch(world: &mut World) {
+    world.wait_about_a_second();
+    world.expect_refusal_at(DATA);
+    world.expect_reason(B1, "a current mark");
+    world.expect_reason(B1, "`meridian vouch ");
+    world.vouch(ALL);
+    world.expect_service();
+    (world.mark_store.noted_by, world.mark_store.witness_noted_by) = Default::default();
 }
 
 /// The store is slow to take the first mark after the start, and a payer is quick.

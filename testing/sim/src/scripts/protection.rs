@@ -34,6 +34,7 @@ scripts![
     witness_finds_an_entry_damaged_that_nobody_asks_for,
     lone_site_waits_if_the_witness_has_lost_entries_that_no_log_has,
     emptied_witness_protects_a_cut_site_whose_logs_have_moved_on,
+    leader_on_a_new_disk_fills_an_emptied_witness,
     site_is_protected_although_the_other_lost_the_witness_before_it_died,
     site_is_protected_although_its_logs_begin_after_the_others_last_heartbeats,
     site_is_not_protected_once_the_other_has_lost_its_disks,
@@ -259,6 +260,23 @@ fn emptied_witness_protects_a_cut_site_whose_logs_have_moved_on(world: &mut Worl
     world.expect_service_at(A);
     world.expect("site B is the heir", |world| world.protection().has_heir);
     world.expect_handover();
+}
+
+/// Only its peers remember how far site B has got.
+fn leader_on_a_new_disk_fills_an_emptied_witness(world: &mut World) {
+    keep_long_logs(world);
+    lose_site_b(world);
+    world.swap_disk(A1.id(), BadDisk::Empty);
+    world.start(A1);
+    world.reach("a1 leads again", |world| world.leader(P0) == Some(A1.id()));
+    world.swap_disk(W.id(), BadDisk::Empty);
+    world.start(W);
+    world.wait(3000..=3100);
+    // A log that was filled from a checkpoint may not reach back to site B's. The site must then wait.
+    let waits = world.node(A1.id()).is_some_and(|it| it.status().mode == Mode::Unavailable);
+    check!(waits || world.protection().is_protected, "the status says {:?}", world.protection());
+    world.start(B);
+    world.expect_service();
 }
 
 fn site_is_protected_although_the_other_lost_the_witness_before_it_died(world: &mut World) {

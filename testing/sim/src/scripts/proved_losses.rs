@@ -16,6 +16,7 @@ use super::scripts;
 use crate::clock::ms;
 use crate::failure::{check, fail};
 use crate::faults::BadDisk;
+use crate::mark::MarkService;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -33,6 +34,8 @@ scripts![
     empty_machine_of_the_standby_does_not_speak_for_its_site,
     empty_site_of_the_standby_does_not_end_the_wait,
     standby_and_named_follower_each_stand_in_for_a_mark,
+    standby_does_not_stand_in_for_a_mark_that_is_only_out_of_reach,
+    site_that_ran_on_and_saw_nothing_does_not_end_the_wait_for_the_standby,
     named_follower_is_not_awaited_at_the_first_start_after_a_recovery,
     operators_who_vouch_for_every_disk_end_the_wait_for_one_machine_of_the_standby,
     operators_who_vouch_for_every_disk_end_the_wait_for_a_silent_standby,
@@ -358,11 +361,43 @@ fn empty_site_of_the_standby_does_not_end_the_wait(world: &mut World) {
 }
 
 fn standby_and_named_follower_each_stand_in_for_a_mark(world: &mut World) {
-    world.mark_store.service = crate::mark::MarkService::Down;
+    world.mark_store.service = MarkService::Absent;
     ledger_resumes_after_a_full_stop_only_once_its_standby_has_reported(world);
     world.has_standby = false;
     let (member, cursor) = restart_without_the_named_follower(world);
     follow(world, B1, member, cursor);
+    world.resume();
+}
+
+fn standby_does_not_stand_in_for_a_mark_that_is_only_out_of_reach(world: &mut World) {
+    stop_everything(world);
+    (world.mark_store.service, world.has_standby) = (MarkService::Down, true);
+    world.start(ALL);
+    for _ in 0..3 {
+        world.wait_about_a_second();
+        ["x1", "x2", "x3"].into_iter().for_each(|machine| report(world, machine, 0, None));
+    }
+    world.expect_refusal_at(DATA);
+    world.expect_reason(B1, "a current mark");
+    (world.mark_store.service, world.has_standby) = (MarkService::Forgets, false);
+    world.resume();
+}
+
+/// Site B has taken calls all along, and its link to the witness returns before that to site A.
+fn site_that_ran_on_and_saw_nothing_does_not_end_the_wait_for_the_standby(world: &mut World) {
+    world.cut(B, A | W);
+    world.expect_service_at(A);
+    world.stop_load();
+    world.kill(A | W);
+    (world.mark_store.service, world.has_standby) = (MarkService::Absent, true);
+    world.repair_links();
+    world.cut(A, B);
+    world.start(A | W);
+    world.wait(3000..=3100);
+    world.repair_links();
+    world.wait(3000..=3100);
+    world.expect_refusal_at(DATA);
+    (world.mark_store.service, world.has_standby) = (MarkService::Forgets, false);
     world.resume();
 }
 

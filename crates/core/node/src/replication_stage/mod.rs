@@ -130,6 +130,11 @@ impl ReplicationStage {
         self.replicator.mark_to_raise()
     }
 
+    /// See [`Replicator::mark_of_witness`].
+    pub fn mark_of_witness(&self) -> Mark {
+        self.replicator.mark_of_witness()
+    }
+
     /// See [`Replicator::mark_raised`].
     pub fn mark_raised(&mut self, found: MarkFound) {
         self.replicator.mark_raised(found);

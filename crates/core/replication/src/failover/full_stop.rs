@@ -140,13 +140,25 @@ pub fn awaits_reading_of_mark(
         && restarted_sites(cluster, group, newest).next().is_some()
 }
 
-/// A site that has restarted together with the witness, if nothing that ran on can say how far they had got.
+/// Whether a replica of this node that has yet to rejoin may leave the word to the standby or a named follower.
 ///
-/// The other site is no help even if it has never stopped, because these may have served without it. The mark must have
-/// been read by a machine of this very site, since only that is sure to have read it after the site's last commit.
+/// It may only if the node has no place for a mark. Those outsiders may have been cut off long before the stop, and
+/// nothing on the disks shows that, so they must not stand in for a mark that is merely out of reach.
+pub fn may_rely_on_outsiders(cluster: &ClusterView) -> bool {
+    cluster.mark.found.as_ref().is_some_and(|found| !found.has_places)
+}
+
+/// A site that has restarted, if nothing that ran on can say how far it had got together with the witness.
+///
+/// The witness can say so if it has rejoined, unless this node has noted that it was behind. The other site is no help
+/// even if it has never stopped, because these may have served without it.
+///
+/// Otherwise this very site must have found a current mark, since only it is sure to have read that after its last commit.
+/// All its machines that have data must agree, because one that was down lacks the others' notes of stores that were behind.
 ///
 /// No mark is needed if every data node has restarted and refuses calls until it has heard from the standby or a named
-/// follower. Those can be compared with the ledger only once it has replayed its logs.
+/// follower. Those can be compared with the ledger only once it has replayed its logs. A node that is silent may have
+/// run on, and would then take calls without that comparison.
 pub fn site_without_word(
     cluster: &ClusterView,
     group: GroupId,
@@ -154,12 +166,21 @@ pub fn site_without_word(
 ) -> Option<Site> {
     let group_config = cluster.group_config(group);
     let mut witness = cluster.live_statuses(group_config.all() - group_config.data(), group);
-    let is_needed = !witness.any(|(_, status)| status.rejoined)
-        && !is_first_start(cluster, newest)
-        && !cluster.data_statuses(group).all(|(_, status)| status.execution.refuses_calls)
+    let found = cluster.mark.found.as_ref();
+    // Disks on which no node has run yet need no word, unless they may be copies and the mark cannot be read.
+    let may_be_early_copies =
+        newest.committed <= LogId::RESTORED && found.is_some_and(|found| found.fault.is_some());
+    let has_word_of_witness = witness.any(|(_, status)| status.rejoined)
+        && !found.is_some_and(|found| found.was_witness_behind);
+    let refusing = cluster.data_statuses(group).filter(|(_, it)| it.execution.refuses_calls);
+    let is_needed = (may_be_early_copies
+        || !has_word_of_witness && !is_first_start(cluster, newest))
+        && refusing.count() < group_config.data().len() as usize
         && cluster.tuning().keeps(Rule::OutsideWord);
     let lacks_mark = |&site: &Site| {
-        cluster.live_statuses(group_config.site(site), group).all(|it| it.1.heard_commit.is_none())
+        let statuses = || cluster.live_statuses(group_config.site(site), group).map(|(_, it)| it);
+        statuses().all(|it| it.heard_commit.is_none())
+            || statuses().any(|it| it.has_cluster_data && it.heard_commit.is_none())
     };
     restarted_sites(cluster, group, newest).filter(|_| is_needed).find(lacks_mark)
 }

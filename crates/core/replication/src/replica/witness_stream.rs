@@ -20,6 +20,7 @@ use crate::cluster_view::ClusterView;
 use crate::disk::LogRead;
 use crate::effect::Effect;
 use crate::failover::other_site::{self, Footing, NO_COPY, NO_NEWS};
+use crate::failover::restart_recovery::recorded_commit;
 use crate::liveness::clock::Time;
 use crate::log::weight;
 use crate::log_id::LogId;
@@ -221,9 +222,11 @@ impl Replica {
     /// have said that they have committed it. The first is higher only as an outage begins.
     fn commits_of_other_site(&self, cluster: &ClusterView) -> [u64; 2] {
         let commit_of = |node| {
-            let recorded = self.storage.peer_commits.of(&self.group_config, node);
+            // A replica that has got a new disk during the outage has no record of its own.
+            let own = self.storage.peer_commits.of(&self.group_config, node).unwrap_or_default();
+            let recorded = own.max(recorded_commit(cluster, self.group, node));
             let left = cluster.status(node, self.group).map_or(u64::MAX, |it| it.durable.index);
-            recorded.map_or(0, |commit| commit.index).min(left).min(self.raft.raft_log.committed)
+            recorded.index.min(left).min(self.raft.raft_log.committed)
         };
         let mut commits = self.group_config.ranked(self.site.other()).map(commit_of);
         commits.sort_unstable();

@@ -46,6 +46,15 @@ impl Replicator {
         Some(own)
     }
 
+    /// The positions that the witness last said it has. The caller notes on its disk if they stay behind the mark.
+    pub fn mark_of_witness(&self) -> Mark {
+        let commit = |group| {
+            let position = self.cluster.status(self.cluster.witness(), group)?.durable;
+            Some((group, Commit { position, ..Commit::default() }))
+        };
+        Mark { commits: self.cluster.topology().groups().filter_map(commit).collect() }
+    }
+
     /// Ends the attempt that [`Self::mark_to_raise`] has begun.
     pub fn mark_raised(&mut self, found: MarkFound) {
         // The mark may have risen between an earlier incarnation's attempt and the start of this one.

@@ -193,11 +193,18 @@ fn report(promoted: &Cluster, plan: &Plan, filled: &[&str]) -> Report {
     let mut json = describe(plan);
     (json["cluster"], json["filled"]) = (json!(promoted.file), json!(filled));
     let loss = plan.predecessor.loss;
+    let no_mark = match promoted.mark_file().exists() {
+        true => "",
+        false => {
+            "\n4. Give it a store for its mark, as docs/configuration.md says. Until then, two operators must vouch \
+             after a power failure."
+        }
+    };
     let text = format!(
         "The standby is now ledger {}, and {loss}.\n{} began with the whole ledger, and any other node copies it from them.{}\n\n\
          1. Watch it start:  meridian status --cluster {}\n\
          2. Tell every member the new ID. docs/ledger-change.md says what they must do.\n\
-         3. Keep the old machines off, take a backup, and set up a new standby. docs/standby.md has every step.",
+         3. Keep the old machines off, take a backup, and set up a new standby. docs/standby.md has every step.{no_mark}",
         plan.ledger,
         filled.join(", "),
         if loss == Loss::Nothing { String::new() } else { after_loss(plan.ledger) },
