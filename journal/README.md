@@ -666,6 +666,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-2219](bugs/clients-2219-paused-rows-hold-up-a-batch.md) | Under a rate limit, paused rows hold up a batch's other payments | Open |
 | [clients-2450](bugs/clients-2450-a-gateway-believes-a-former-lone-site.md) | A gateway believes a cut-off node that its site still serves alone | Fixed |
 | [clients-2451](bugs/clients-2451-a-relay-answers-for-its-emptied-neighbour.md) | One relay's word makes a message absent | Fixed |
+| [clients-2458](bugs/clients-2458-three-more-slips-that-move-the-wrong-money.md) | An empty reference, a mainframe's file and a trailing comma | Fixed |
+| [clients-2459](bugs/clients-2459-relays-deny-what-the-other-site-took-alone.md) | Relays deny what the other site took while it served alone | Open |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -834,6 +836,9 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-2158](bugs/liveness-2158-listing-holds-stalls-every-bank.md) | Listing many holds takes healthy nodes out of service | Fixed |
 | [liveness-2159](bugs/liveness-2159-an-overload-sends-a-lone-sites-leaders-round.md) | An overload sends a lone site's leaders round and round | Narrowed |
 | [liveness-2163](bugs/liveness-2163-a-split-vote-after-an-eviction.md) | A split vote after an eviction makes the pause too long | Open |
+| [liveness-2456](bugs/liveness-2456-a-returned-site-does-not-end-the-refusals.md) | Beside a nearly full witness, a site's return does not end the refusals | Open |
+| [liveness-2457](bugs/liveness-2457-one-slow-relay-expires-payments.md) | One slow relay lets most of a bank's incoming payments expire | Fixed |
+| [liveness-2460](bugs/liveness-2460-mended-relays-jam-an-inbox.md) | A lone site's relay that has mended a message calls none absent | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -1005,6 +1010,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-2245](bugs/operations-2245-an-empty-node-without-stores-waits-in-silence.md) | An empty node whose cluster file lacks `history` waits for ever | Open |
 | [operations-2246](bugs/operations-2246-an-approved-import-hides-its-wait-for-the-clocks.md) | An approved import hides that it waits for the clocks | Open |
 | [operations-2247](bugs/operations-2247-the-console-disagrees-with-the-status.md) | The console can look healthy when the status does not, and can give wrong advice | Open |
+| [operations-2455](bugs/operations-2455-a-promoted-standby-has-no-mark.md) | The manual left a promoted standby without a mark, and promised too much of a standby | Partly fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Fixed |
@@ -1114,6 +1120,9 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-2032](bugs/replication-2032-rolled-back-disks-paid-twice.md) | rolled-back disks paid twice, past each defence | Partly fixed |
 | [replication-2034](bugs/replication-2034-a-named-follower-could-never-end-the-wait.md) | a named follower could never end the wait | Fixed |
 | [replication-2036](bugs/replication-2036-copies-from-before-an-outage-of-the-marks-store.md) | copies from just before an outage of the mark's store pass for the newest | Open |
+| [replication-2452](bugs/replication-2452-a-word-from-those-who-saw-nothing.md) | Rolled-back disks resume on the word of something that saw nothing | Fixed |
+| [replication-2453](bugs/replication-2453-a-refilled-leader-takes-the-other-site-for-empty.md) | A refilled leader takes the other site for empty, and goes on unprotected | Fixed |
+| [replication-2454](bugs/replication-2454-two-starts-that-the-mark-does-not-guard.md) | Two starts that the mark does not guard | Open |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |

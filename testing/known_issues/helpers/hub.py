@@ -179,6 +179,19 @@ def settings(lab, **changes):
     return now
 
 
+def read(hub, seconds):
+    """What the inbox gives in this time. It goes on after a refusal."""
+    found, end = [], time.monotonic() + seconds
+    while time.monotonic() < end:
+        code, body, _ = hub.call(f"/iso/inbox?wait=1&after={hub.cursor}", timeout=4)
+        if code == 200:
+            hub.cursor = json.loads(body)["next"]
+            found += json.loads(body)["messages"]
+        else:
+            time.sleep(0.1)
+    return found
+
+
 def balance(lab, account):
     return int(lab.final("operator", "GET", f"/v1/accounts/{account}")[1]["balance"])
 
