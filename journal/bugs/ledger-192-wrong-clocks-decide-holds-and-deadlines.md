@@ -1,6 +1,6 @@
 # ledger-192: Wrong clocks expired holds, declined payments, or let them settle late
 
-**Status:** Fixed, unless two of the three locations were synchronized to the same wrong source when they started, and the third has restarted too or is not heard.
+**Status:** Fixed, unless two of the three locations were synchronized to the same wrong source when they started, and the third is not heard or is not synchronized.
 
 **Found by:** a model that tested 45a28ac3 from outside, and another that tested slow clocks.
 
@@ -23,11 +23,9 @@ If the sites are right, holds wait until the witness's clock is corrected or the
 **Machines that boot before they are synchronized** confirm no time ([1081](../decisions/1081-unsynchronized-clocks-confirm-no-time.md)).
 `holds_and_deadlines_wait_for_a_synchronized_clock_and_plain_transfers_do_not` failed without that, on real processes.
 
-**Why no fix is possible for the rest.** Let everything stop at time T, and start again with every kernel synchronized, both sites at T plus a day and the witness at T. Either no time has passed and the sites are wrong, or a day has passed
-and the witness has kept the time of its last stop, as a machine without a battery does. Every disk and every reading is the same, the last logged time included. In the second case one clock is wrong, which must delay nothing.
-[We built the doubt anyway](../experiments/stricter-clocks/README.md), and it broke that promise. A location that is not heard may be dead, which must delay nothing either.
-`both_sites_that_start_with_the_same_fast_time_do_not_take_the_time_along` is expected to fail.
+**Both sites that start wrong together with a right witness** were believed, and a timely payment was declined. We had called that impossible to fix, because one wrong clock at the witness reads the same. But that only means that both cases must wait
+([2420](../decisions/2420-the-witness-checks-the-time-of-a-full-start.md)). `both_sites_that_start_with_the_same_wrong_time_are_in_doubt_until_they_are_corrected` failed before, and so did a script on real processes.
+
+**Why no fix is possible for the rest.** If the witness is dead, two sites with one wrong time see exactly what two right ones do, and the ledger must serve without the witness.
 
 **Cost.** After a rightful jump of most clocks, as when all machines were suspended, times are early and holds wait until two nodes are restarted. A leader needs a report from the other site unless its own has the grant, and one from any peer within 200 ms.
-
-What stays open is shown on real processes by [`both_sites_start_an_hour_ahead_and_decline_a_timely_payment.py`](../../testing/known_issues/both_sites_start_an_hour_ahead_and_decline_a_timely_payment.py), which is expected to fail.

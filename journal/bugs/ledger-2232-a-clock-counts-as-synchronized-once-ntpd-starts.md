@@ -1,6 +1,6 @@
 # ledger-2232: A clock counts as synchronized as soon as ntpd starts
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -9,6 +9,9 @@ The test imitates that state of the kernel. No ntpd was run.
 
 **Cause.** `server/src/clock_sync.rs` believes the kernel's first good answer, and the systemd unit waits only for chrony.
 
-**The fix to try.** Take an estimated error of exactly 16 for unsynchronized, and let the unit wait for ntpd too.
+**Fix.** The kernel's state counts as unsynchronized while it is exactly what ntpd leaves at its start: an estimated error of 16 microseconds, and a maximum error of 16 plus a multiple of the 500 that the kernel adds each second.
+The estimate alone would not do, because a good daemon can report 16 for long. The unit and the manual name ntpd's service that waits.
 
-**Test.** [`a_clock_counts_as_synchronized_once_ntpd_starts.py`](../../testing/known_issues/a_clock_counts_as_synchronized_once_ntpd_starts.py) is expected to fail.
+**Test.** `a_clock_is_not_synchronized_just_because_ntpd_has_started`. The script that showed the bug on real processes now leaves the hold open. No ntpd was run.
+
+**Cost.** A synchronized clock with those very figures counts only from its daemon's next update.

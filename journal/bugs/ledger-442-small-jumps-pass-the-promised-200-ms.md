@@ -1,6 +1,6 @@
 # ledger-442: Small jumps of the clocks passed the promised 200 ms
 
-**Status:** Fixed, unless the witness's clock takes the same step or is not heard. Times then follow the step, and so do deadlines if it is a step back.
+**Status:** Fixed, unless the witness's clock takes the same step or is not heard. Settlement times then follow the step, and deadlines do only once it stands.
 
 **Found by:** A model acting as a tester, on real processes.
 
@@ -25,8 +25,7 @@ On real processes, all seven clocks stepped 1 s ahead, and times were 460 ms ahe
 Now all three got `retry` until their deadlines, and holds ended 34 to 81 ms late.
 
 A node that restarts forgets the doubt, as [it believes the clock that it starts with](ledger-192-wrong-clocks-decide-holds-and-deadlines.md). So does one whose jump other clocks confirm.
-A step back looks like a leap second. The same doubt would then keep timely payments from settling in their last second until an operator acted, which `a_leap_second_on_every_clock_stops_no_hold_and_needs_no_operator` forbids.
-So a late payment can still settle: `a_small_jump_back_that_every_clock_takes_lets_no_deadline_pass` is expected to fail.
+A step back has [the same doubt](ledger-2420-a-small-step-back-let-late-payments-settle.md).
 
 **Cost.** After a rightful step forward of all clocks, times are early by that much, less 1 ms each second. If it was 1.1 to 2 s, holds wait for up to 15 minutes, or until two nodes are restarted.
 Until the step stands, holds then end later by that step, and a payment that is late by less waits for its decline.
@@ -40,5 +39,3 @@ It proposed to net a step ahead against an earlier step back. We did not, becaus
 **It is fixed now,** because late holds with right clocks are far likelier than that pair. Steps are netted, and a step stands once the steady clock has followed it to its end and ten minutes have passed.
 The price is that a wrong step which nobody undoes in that time ends holds early by under 2 s, as it always did after a restart. [The promises](../../docs/promises.md#the-settlement-time) state that bound.
 `holds_end_on_time_once_a_small_jump_back_of_every_clock_has_been_undone` and `holds_end_on_time_without_a_restart_after_a_small_correction_of_every_clock` fail without it.
-
-What stays open is shown on real processes by [`a_small_step_back_settles_a_late_payment.py`](../../testing/known_issues/a_small_step_back_settles_a_late_payment.py), which is expected to fail.

@@ -209,6 +209,7 @@ pub(super) enum Cause {
     LedgerIsAhead,
     ReportsAreSlow,
     StepWasFollowed,
+    StepBackWasFollowed,
     Unsynchronized,
 }
 
@@ -236,7 +237,8 @@ impl Doubt {
     }
 
     pub fn is_reported(&self) -> bool {
-        self.span.is_disputed() || self.cause == Cause::StepWasFollowed
+        self.span.is_disputed()
+            || matches!(self.cause, Cause::StepWasFollowed | Cause::StepBackWasFollowed)
     }
 
     /// What the status says that such steps wait for.
@@ -254,6 +256,10 @@ impl Doubt {
             ),
             Cause::StepWasFollowed => format!(
                 "a step of the clocks to be undone or confirmed; it may put the time up to {} ms ahead, so steps that are late by less get retry, and holds end that much later. If the clocks are right, this ends by itself",
+                self.span.width_ms()
+            ),
+            Cause::StepBackWasFollowed => format!(
+                "a step back of the clocks to be undone or confirmed; it may put the time up to {} ms behind, so steps that have less time left get retry. If the clocks are right, restart the data nodes, one at a time",
                 self.span.width_ms()
             ),
             Cause::Unsynchronized => format!(

@@ -10,13 +10,15 @@
 //!
 //! Invariant: the same holds for one site's clocks (`estimate`), even if that site serves alone (`witness`),
 //! for any number of clocks that jump while their nodes run (`steady`), and for any number that start without being
-//! synchronized (`synchronized`).
+//! synchronized (`synchronized`). It also holds if both sites start with one wrong time, and the witness's clock is
+//! right (`first_opinion`).
 //!
 //! Invariant: a leader logs no step whose outcome depends on the [`Doubt`] that it has as it chooses the
 //! entry's time. A gateway's doubt only spares the caller the wait.
 
 mod cached;
 mod estimate;
+mod first_opinion;
 mod probes;
 mod steady;
 mod synchronized;
@@ -32,6 +34,7 @@ use service::NodeStatus;
 pub(crate) use self::cached::CachedClocks;
 pub(crate) use self::estimate::Doubt;
 use self::estimate::{Cause, Estimate, Heard, TOLERANCE_MS};
+use self::first_opinion::FirstOpinion;
 use self::probes::Answer;
 use self::steady::{STEP_MAX_MS, SteadyClock};
 use self::synchronized::Synchronization;
@@ -56,8 +59,6 @@ const JUMP_MIN: Time = Time::from_millis(LEAD_MAX_MS);
 /// How often a node asks for the witness's clock, while it needs that and otherwise.
 const ASK_WITNESS_EVERY: Time = Time::from_millis(50);
 const CHECK_WITNESS_EVERY: Time = Time::from_millis(400);
-/// How long a node that has just started waits for the witness's first answer, before it moves the time far.
-const AWAIT_WITNESS_FOR: Time = Time::from_millis(500);
 /// How long a node's clock must be far from the others before it warns.
 const WARN_AFTER: Time = Time::from_secs(5);
 /// How long a leader must be without a time before the status says so. A short gap follows any pause.
@@ -89,13 +90,12 @@ pub(crate) struct Clocks {
     remembered: Option<Reading>,
     agreement: Agreement,
     carried: CarriedTime,
-    /// If the witness's [`Agreement`] held at its last answer, how far its clock was ahead of this node's steady
-    /// one, and the round trip.
+    /// If the witness's last answer outweighs both sites, how far its clock was ahead of this node's steady one, and
+    /// the round trip. It does so while its [`Agreement`] holds, and as a [`FirstOpinion`].
     agreed: Option<(i64, Time)>,
     /// How many of its answers in a row have objected to the data nodes' time. One alone may have waited in a socket.
     objections: u32,
-    /// Until when the witness's first answer is awaited.
-    first_answer_due: Option<Time>,
+    first_opinion: FirstOpinion,
     /// See [`ClockReport::is_confirmed`].
     is_confirmed: bool,
     /// Whether another location has contradicted this clock since it was last confirmed.
@@ -335,7 +335,9 @@ impl Clocks {
         {
             self.agreed = None;
         }
-        self.first_answer_due = self.first_answer_due.or(estimate.map(|_| now + AWAIT_WITNESS_FOR));
+        if estimate.is_some() {
+            self.first_opinion.begin_to_wait(now);
+        }
         self.awaits_witness = estimate.is_some_and(|it| self.lacks_witness_for(it, now));
         let is_needed = estimate.is_some_and(|it| {
             !it.is_confirmed && (!self.needs_other_site || self.hears_each_site())
@@ -366,7 +368,9 @@ impl Clocks {
             || peers().any(|it| it.is_confirmed && it.confirms(own))
             || !self.needs_other_site
                 && self.hear_witness(now).is_some_and(|it| it.is_confirmed || it.confirms(own));
-        let confirming = elsewhere().filter(|it| it.confirms(own));
+        // Two sites that have just started may share a wrong time, so they confirm nothing before the witness speaks.
+        let may_confirm = otherwise || self.first_opinion.is_heard;
+        let confirming = elsewhere().filter(|it| may_confirm && it.confirms(own));
         let (nearest, count) = (
             confirming.min_by_key(|it| it.distance_ms(own)),
             elsewhere().filter(|it| !it.allows(own)).count(),
@@ -389,6 +393,7 @@ impl Clocks {
             }
             None => self.keeps_step_with_witness(own, otherwise, now).unwrap_or(otherwise),
         };
+        self.first_opinion.was_confirmed |= self.is_confirmed;
         let witness = self.hear_witness(now).filter(|_| !self.needs_other_site);
         self.is_contradicted = !self.is_confirmed
             && (self.is_contradicted || count >= 2 || witness.is_some_and(|it| !it.allows(own)));
@@ -421,7 +426,7 @@ impl Clocks {
     /// would both sites, before the witness could object.
     fn lacks_witness_for(&self, estimate: Estimate, now: Time) -> bool {
         let leaps = estimate.earliest > later(self.ledger_time, LEAD_MAX_MS);
-        let is_first = leaps && self.first_answer_due.is_some_and(|due| now < due);
+        let is_first = leaps && self.first_opinion.is_awaited(now);
         if is_first || self.readings.keys().any(|&it| !self.own_site.has(it)) {
             return is_first;
         }
@@ -505,9 +510,10 @@ impl Clocks {
             let is_confirmed = answer.is_confirmed && time <= ROUND_TRIP_MAX;
             self.witness = Some((Reading { is_confirmed, ..Reading::of(answer, now) }, time));
             self.witness_to_echo = Some(ToEcho::of(answer, now));
-            self.first_answer_due = Some(Time::ZERO);
+            self.first_opinion.is_heard = true;
             self.carried.carry(answer, time, now);
-            self.agreed = self.own.filter(|_| answer.lacks_time).map(|(_, own)| {
+            let outweighs_the_sites = answer.lacks_time || self.objects_to_the_start(now);
+            self.agreed = self.own.filter(|_| outweighs_the_sites).map(|(_, own)| {
                 (answer.wall_clock.0.wrapping_sub(own.advanced_to(now).steady_clock.0) as i64, time)
             });
             let objection =
@@ -673,8 +679,12 @@ impl Clocks {
         if let Some(latest) = self.later_time_elsewhere(time, now) {
             widen(time, latest, Cause::SitesDisagree);
         }
-        if let Some(earliest) = self.steady.as_ref().and_then(SteadyClock::time_without_steps) {
-            widen(earliest, time.max(self.ledger_time), Cause::StepWasFollowed);
+        if let Some(steady) = &self.steady
+            && let Some(without_steps) = steady.time_without_steps()
+        {
+            let is_back = without_steps > steady.time();
+            let cause = if is_back { Cause::StepBackWasFollowed } else { Cause::StepWasFollowed };
+            widen(without_steps, time.max(self.ledger_time), cause);
         }
         if let Some(slow) = self.only_evidence_for(time, now) {
             widen(slow.time, slow.latest(), Cause::ReportsAreSlow);
@@ -764,7 +774,7 @@ impl Clocks {
         })
     }
 
-    /// The witness's clock, if that has kept an agreed time and differs from this one.
+    /// The witness's clock, if that outweighs both sites and differs from this time.
     fn objection_to(&self, time: Timestamp, now: Time) -> Option<Heard> {
         let ((lead_ms, round_trip), own) =
             (self.agreed?, self.own?.1.advanced_to(now).steady_clock);

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use ledger::Timestamp;
 use replication::NodeId;
 
-use super::{Clocks, SKEW_MAX_MS, later};
+use super::{Clocks, later};
 use crate::Time;
 use crate::message::ClockProbe;
 
@@ -75,7 +75,7 @@ impl Clocks {
     }
 
     /// The other site's time by those answers, if it is later than `time`. A clock that differs by more than a
-    /// machine can lose is simply wrong.
+    /// machine can lose is simply wrong. No skew is allowed for, because a short loss of time would hide in it.
     pub(super) fn later_time_elsewhere(&self, time: Timestamp, now: Time) -> Option<Timestamp> {
         if self.answers.is_empty() {
             return None;
@@ -84,6 +84,6 @@ impl Clocks {
             later(answer.time, now.saturating_sub(answer.heard_at).as_millis() as u64)
         });
         let earliest = shown.filter(|shown| shown.0.abs_diff(time.0) <= NEAR_MS).min();
-        earliest.filter(|&earliest| earliest > later(time, SKEW_MAX_MS))
+        earliest.filter(|&earliest| earliest > time)
     }
 }

@@ -503,7 +503,7 @@ fn a_leap_second_at_the_witness_does_not_let_a_fast_site_take_the_time_along() {
 
 #[test]
 fn a_small_step_of_every_clock_leaves_the_time_that_it_has_skipped_in_doubt() {
-    let mut cluster = Cluster { witness_lead_ms: None, ..Cluster::start([-900; 6]) };
+    let mut cluster = Cluster::restart_everything(-900, None);
     cluster.run();
     let doubt = |it: &Cluster| it.nodes[0].as_ref().unwrap().doubt_for_steps(it.now);
     assert_eq!(doubt(&cluster), None);
@@ -613,6 +613,9 @@ fn a_small_correction_of_both_sites_clocks_counts_at_once_if_the_witness_agrees(
 #[test]
 fn a_leap_second_on_every_clock_stops_no_hold_and_needs_no_operator() {
     let mut cluster = Cluster::start([0; 6]);
+    let until_midnight_ms = DAY as u64 - cluster.true_time().0 % DAY as u64;
+    cluster.now += Time::from_millis(until_midnight_ms) - 60 * STEP;
+    cluster.run_for(60);
     (cluster.leads_ms, cluster.witness_lead_ms) = ([-1_000; 6], None);
     (0..600).for_each(|_| cluster.expect(-1_000, None));
     assert_eq!(cluster.nodes[0].as_ref().unwrap().doubt_for_steps(cluster.now), None);
@@ -750,17 +753,17 @@ fn a_witness_that_has_kept_running_puts_both_sites_in_doubt_if_they_restart_with
 }
 
 #[test]
-fn sites_that_restart_to_correct_every_clock_wait_only_until_the_witness_is_corrected_or_restarted()
-{
+fn sites_that_restart_to_correct_every_clock_wait_only_until_the_witness_is_corrected() {
     for restarts in [false, true] {
-        let mut cluster = Cluster { witness_lead_ms: Some(-DAY), ..Cluster::start([-DAY; 6]) };
+        let mut cluster = Cluster::restart_everything(-DAY, Some(-DAY));
         cluster.run();
-        (cluster.leads_ms, cluster.nodes) = ([0; 6], [(); 6].map(|()| Some(Clocks::new(2))));
+        (cluster.leads_ms, cluster.nodes) = ([0; 6], [(); 6].map(|()| Some(Clocks::new(3))));
         cluster.expect(-DAY, Some(Cause::SitesDisagree));
-        match restarts {
-            true => cluster.witness = Clocks::new(2),
-            false => cluster.witness_lead_ms = Some(0),
+        if restarts {
+            cluster.witness = Clocks::new(3);
+            cluster.expect(-DAY, Some(Cause::SitesDisagree));
         }
+        cluster.witness_lead_ms = Some(0);
         cluster.expect(0, None);
     }
 }
@@ -792,6 +795,7 @@ fn a_witness_that_starts_with_the_time_of_the_last_stop_delays_nothing() {
     let (nodes, witness) = ([(); 6].map(|()| Some(Clocks::new(2))), Clocks::new(2));
     let mut cluster =
         Cluster { nodes, witness, witness_lead_ms: Some(-DAY), ..Cluster::start([0; 6]) };
+    cluster.witness.note_synchronization(false);
     let stopped_at = Timestamp(cluster.true_time().0 - DAY as u64);
     cluster.nodes.iter_mut().flatten().for_each(|it| it.note_ledger_time(stopped_at));
     cluster.expect(0, None);
@@ -916,11 +920,12 @@ fn a_slow_answer_of_the_witness_confirms_no_jump_back() {
 }
 
 #[test]
-fn sites_that_start_beside_a_slow_link_need_no_witness_and_ignore_a_wrong_one() {
+fn sites_that_start_beside_a_slow_link_need_no_witness_and_ignore_an_unsynchronized_one() {
     for witness_lead_ms in [None, Some(0), Some(DAY), Some(-DAY)] {
-        let (nodes, witness) = ([(); 6].map(|()| Some(Clocks::new(2))), Clocks::new(2));
         let link = Time::from_millis(600);
-        Cluster { nodes, witness, witness_lead_ms, link, ..Cluster::start([0; 6]) }.expect(0, None);
+        let mut cluster = Cluster { link, ..Cluster::restart_everything(0, witness_lead_ms) };
+        cluster.witness.note_synchronization(witness_lead_ms == Some(0));
+        cluster.expect(0, None);
     }
 }
 
@@ -1101,7 +1106,85 @@ fn one_wrong_answer_to_a_probe_neither_hides_lost_time_nor_causes_doubt() {
     assert_eq!(lead_after_probe(&[750, 750]), Some(750));
     assert_eq!(lead_after_probe(&[-30_000, 750]), Some(750));
     assert_eq!(lead_after_probe(&[750, 0]), Some(0));
-    assert_eq!(lead_after_probe(&[DAY, 20]), Some(0));
+    assert_eq!(lead_after_probe(&[DAY, 0]), Some(0));
+    assert_eq!(lead_after_probe(&[20, 20]), Some(20));
+}
+
+impl Cluster {
+    /// Every process starts, the data nodes with clocks that are this far ahead.
+    fn restart_everything(lead_ms: i64, witness_lead_ms: Option<i64>) -> Self {
+        let (nodes, witness) = ([(); 6].map(|()| Some(Clocks::new(2))), Clocks::new(2));
+        Self { nodes, witness, leads_ms: [lead_ms; 6], witness_lead_ms, ..Self::start([0; 6]) }
+    }
+}
+
+#[test]
+fn both_sites_that_start_with_the_same_wrong_time_are_in_doubt_until_they_are_corrected() {
+    for lead in [DAY, -DAY] {
+        let mut cluster = Cluster::restart_everything(lead, Some(0));
+        cluster.expect(lead.min(0), Some(Cause::SitesDisagree));
+        // A right clock in each site must not make the other four believed.
+        for node in [0, 3, 1, 4, 2, 5] {
+            cluster.leads_ms[node] = 0;
+            cluster.expect_no_wrong_outcome();
+        }
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn both_sites_wrong_time_is_not_logged_before_a_witness_that_starts_last_has_answered() {
+    let mut cluster = Cluster::restart_everything(DAY, None);
+    for _ in 0..100 {
+        cluster.nodes.iter_mut().flatten().for_each(|it| it.note_leaders(false));
+        cluster.run_for(1);
+    }
+    cluster.nodes.iter_mut().flatten().for_each(|it| it.note_leaders(true));
+    cluster.run_for(2);
+    assert!(cluster.nodes.iter().flatten().all(|it| it.entry_time(cluster.now).is_none()));
+    cluster.witness_lead_ms = Some(0);
+    cluster.expect(0, Some(Cause::SitesDisagree));
+}
+
+#[test]
+fn a_witness_that_starts_wrong_with_both_sites_delays_holds_only_until_it_is_corrected() {
+    let mut cluster = Cluster::restart_everything(0, Some(DAY));
+    cluster.expect(0, Some(Cause::SitesDisagree));
+    cluster.witness_lead_ms = Some(0);
+    cluster.expect(0, None);
+}
+
+#[test]
+fn a_witness_that_starts_wrong_delays_nothing_while_one_data_node_has_kept_running() {
+    for (lead, running) in [(DAY, 1), (-DAY, 1), (DAY, 3), (DAY, 6)] {
+        let mut cluster = Cluster { witness_lead_ms: Some(lead), ..Cluster::start([0; 6]) };
+        cluster.witness = Clocks::new(2);
+        cluster.nodes[running..].fill_with(|| Some(Clocks::new(2)));
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn a_small_jump_back_that_every_clock_takes_lets_no_deadline_pass_until_it_is_undone_or_confirmed()
+{
+    for (lead, is_undone) in [(-900, true), (-1_000, false), (-1_800, true)] {
+        let mut cluster = Cluster::start([0; 6]);
+        (cluster.leads_ms, cluster.witness_lead_ms) = ([lead; 6], None);
+        (0..1_700).for_each(|_| cluster.expect_no_wrong_outcome());
+        // New holds go on, because the clocks may be right.
+        cluster.expect(lead, None);
+        assert!(cluster.doubts().iter().all(|it| it.is_reported()));
+        if is_undone {
+            cluster.leads_ms = [0; 6];
+            (0..1_700).for_each(|_| cluster.expect_no_wrong_outcome());
+        } else {
+            for node in 0..6 {
+                cluster.nodes[node] = Some(Clocks::new(2));
+                cluster.run();
+            }
+        }
+        assert_eq!(cluster.doubts(), []);
+    }
 }
 
 mod known_issues {
@@ -1150,21 +1233,5 @@ mod known_issues {
         let mut cluster = Cluster::start([0; 6]);
         (cluster.leads_ms, cluster.witness_lead_ms) = ([900; 6], None);
         (0..300).for_each(|_| cluster.expect(0, None));
-    }
-
-    /// The nodes see the same after a leap second, which must leave no doubt for ever.
-    #[test]
-    #[should_panic(expected = "the time is off by -")]
-    fn a_small_jump_back_that_every_clock_takes_lets_no_deadline_pass() {
-        let mut cluster = Cluster::start([0; 6]);
-        (cluster.leads_ms, cluster.witness_lead_ms) = ([-900; 6], None);
-        (0..700).for_each(|_| cluster.expect_no_wrong_outcome());
-    }
-
-    /// The nodes see the same if only the witness's clock is wrong, and must then serve.
-    #[test]
-    #[should_panic(expected = "the time is off by")]
-    fn both_sites_that_start_with_the_same_fast_time_do_not_take_the_time_along() {
-        Cluster::start([DAY; 6]).expect(0, Some(Cause::SitesDisagree));
     }
 }

@@ -221,6 +221,8 @@ impl ExecutionStage {
         self.clocks.expire(self.outbox.now);
         let times = self.replicas.values().map(|replica| replica.ledger().time());
         self.clocks.note_ledger_time(times.max().unwrap_or_default());
+        self.clocks
+            .note_leaders(self.config.placement.all().any(|it| self.outbox.leader(it).is_some()));
         if let Some(question) = self.clocks.review(self.outbox.now) {
             self.outbox.send(self.replicator.topology().witness(), Message::Clock(question));
         }
