@@ -1,6 +1,6 @@
 # 1511 Machines with a newer release are on trial while two older replicas work
 
-**Status:** Current.
+**Status:** Current. A newer machine [no longer answers from its own results](../bugs/ledger-2424-a-machine-on-trial-answered-from-its-own-results.md).
 
 - A leader logged a receipt once any other replica agreed. Two upgraded machines with one mistake would agree, and every older machine would halt at that receipt for good.
 - While two working replicas of a partition run an older release, nothing is logged or executed on the word of newer machines alone.

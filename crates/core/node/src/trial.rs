@@ -6,6 +6,10 @@
 //!
 //! Invariant: while two working replicas of a partition run an older release, the newer machines are *on
 //! trial* there. No receipt is logged, and no message from that partition is executed, on their word alone.
+//!
+//! Invariant: a gateway takes no answer from a replica on trial, not even from its own machine's. Otherwise a member
+//! could be told a wrong outcome or balance before the mistake halts that machine. Feeds are exempt, because they show
+//! only epochs whose receipts an older replica has confirmed.
 
 use std::collections::BTreeMap;
 

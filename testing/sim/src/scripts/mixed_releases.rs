@@ -4,10 +4,11 @@
 //! if a wrong receipt commits.
 
 use node::Message;
-use service::{Call, Caller};
+use service::{Call, Caller, Reply};
 
 use super::helpers::P0;
 use super::scripts;
+use crate::failure::check;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -15,6 +16,7 @@ scripts![
     two_newer_machines_do_not_confirm_each_others_mistake,
     four_newer_machines_do_not_outvote_an_older_leader,
     older_machines_execute_no_message_that_only_newer_ones_have_sent: SixMachines,
+    newer_machine_gives_no_member_an_answer_of_its_own,
     mixed_releases_serve_on_when_the_older_site_is_lost,
 ];
 
@@ -58,6 +60,37 @@ fn older_machines_execute_no_message_that_only_newer_ones_have_sent(world: &mut 
     let gateway = (senders & B).iter().next().expect("both sites have replicas");
     world.call(gateway, Caller::Operator, Call::Transfer(transfer));
     world.reach("the transfer is decided", |world| world.decision(transfer.id).is_some());
+    go_back(world, newer);
+}
+
+/// The newer machines disagree with the others about a balance, and about whether it covers a transfer.
+fn newer_machine_gives_no_member_an_answer_of_its_own(world: &mut World) {
+    world.quiesce();
+    let mut transfer = world.clients.workload.probe_transfer_between(P0, P0);
+    let truth =
+        world.invariants.reference(P0).ledger().account(transfer.debit).expect("it is open");
+    let amount = truth.balance.0.max(truth.balance.0 ^ 1 << 20) as u64;
+    transfer.amount = amount.try_into().expect("it is positive");
+    let newer = world.replicas_of(P0) & A;
+    install_a_newer_release(world, newer);
+    newer.iter().for_each(|node| world.corrupt_balance(node, transfer.debit));
+    let gateway = newer.iter().next().expect("both sites have replicas");
+
+    let read = world.call(gateway, Caller::Operator, Call::Balance(transfer.debit));
+    world.expect("the balance is read", |world| world.is_answered(read));
+    let reply = world.clients.reply(read);
+    check!(
+        matches!(reply, Some(Reply::Account(it)) if it.account == truth),
+        "the answer is {reply:?}"
+    );
+
+    let call = world.call(gateway, Caller::Operator, Call::Transfer(transfer));
+    world.reach("the transfer is decided", |world| world.decision(transfer.id).is_some());
+    world.wait(30..=40);
+    if let Some(&Reply::Decided { outcome, .. }) = world.clients.reply(call) {
+        let truth = world.decision(transfer.id).map(|(_, decision)| decision.outcome);
+        check!(Some(outcome) == truth, "the answer is {outcome:?}");
+    }
     go_back(world, newer);
 }
 

@@ -41,6 +41,9 @@ pub(crate) struct Exchange {
     /// For each partition whose nearest replica is on another node, the one that it is compared with.
     checkers: Vec<(PartitionId, NodeId)>,
     comparison: Comparison,
+    /// For each partition, the replica that answered this node's gateway as of the last tick. It is the nearest, unless
+    /// that is on trial.
+    answering: Vec<Option<NodeId>>,
     /// The leaders to which this node is the nearest other replica, and the epoch that it last told them of.
     confirms_to: NodeSet,
     confirmed: Epoch,
@@ -129,7 +132,7 @@ impl Exchange {
     }
 
     /// Chooses the nearest replicas, and sends this node's progress. Returns the partitions whose
-    /// nearest replica has changed.
+    /// nearest or answering replica has changed.
     pub fn tick(
         &mut self,
         replicas: &mut Replicas,
@@ -213,7 +216,12 @@ impl Exchange {
                     node != me && replicator.drain_state(node) > DrainState::Serving,
                 )
             };
-            let chosen = candidates.clone().min_by_key(drawbacks).map(|(node, _)| node);
+            // Another machine's replica sends its answers along with its messages, so it must not be on trial.
+            let is_barred = |node| node != me && on_trial.has(node);
+            let chosen = candidates.clone().min_by_key(|it| (is_barred(it.0), drawbacks(it)));
+            let chosen = chosen.map(|(node, _)| node);
+            let older = candidates.clone().filter(|it| !on_trial.is_empty() && !on_trial.has(it.0));
+            outbox.nearest_older[partition.index()] = older.min_by_key(drawbacks).map(|it| it.0);
             if chosen != Some(me) {
                 let others = candidates.clone().filter(|it| it.0 != me && Some(it.0) != chosen);
                 let is_unable = |it| on_trial.has(it) && chosen.is_some_and(|it| on_trial.has(it));
@@ -226,6 +234,13 @@ impl Exchange {
             further.clear();
             further.extend(fit.map(|(node, _)| node).filter(|&node| Some(node) != chosen));
             if std::mem::replace(nearest, chosen) != chosen {
+                changed.push(partition);
+            }
+        }
+        self.answering.resize(frontier.len(), None);
+        for (partition, before) in (0..).map(PartitionId).zip(&mut self.answering) {
+            let answering = outbox.answering(partition);
+            if std::mem::replace(before, answering) != answering && !changed.contains(&partition) {
                 changed.push(partition);
             }
         }
@@ -256,9 +271,14 @@ impl Exchange {
             .filter(is_data_peer)
             .filter(|&it| replicator.may_report_to(it))
         {
-            let nearest = (0..).map(PartitionId).zip(&outbox.nearest);
-            let answers_from: Vec<_> =
-                nearest.filter(|(_, nearest)| **nearest == Some(node)).map(|it| it.0).collect();
+            let is_nearest = |it: &&PartitionId| outbox.nearest[it.index()] == Some(node);
+            let answering = (0..).map(PartitionId).zip(&self.answering);
+            let answers_from: Vec<_> = answering
+                .filter(|(partition, answering)| {
+                    **answering == Some(node) || is_nearest(&partition)
+                })
+                .map(|it| it.0)
+                .collect();
             let streams_from = |&from| {
                 replicas.iter().filter(move |(to, _)| **to != from).filter_map(
                     move |(&to, replica)| {
@@ -267,7 +287,12 @@ impl Exchange {
                 )
             };
             let checked = self.checkers.iter().filter(|it| it.1 == node).map(|it| &it.0);
-            let subscriptions = answers_from.iter().chain(checked).flat_map(streams_from).collect();
+            let subscriptions = answers_from
+                .iter()
+                .filter(is_nearest)
+                .chain(checked)
+                .flat_map(streams_from)
+                .collect();
             let progress = Progress {
                 goals: self.goals,
                 replicas: own.clone(),

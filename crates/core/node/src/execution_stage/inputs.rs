@@ -63,7 +63,8 @@ impl ExecutionStage {
             Input::Reconnected(peer) => {
                 let outbox = &self.outbox;
                 let uses_peer = |&it: &PartitionId| {
-                    outbox.leader(it) == Some(peer) || outbox.nearest[it.index()] == Some(peer)
+                    [outbox.leader(it), outbox.nearest[it.index()], outbox.answering(it)]
+                        .contains(&Some(peer))
                 };
                 let partitions = self.config.placement.all().filter(uses_peer).collect();
                 self.gateway.news.push(GatewayNews::Reconnected(partitions));

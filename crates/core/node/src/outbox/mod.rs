@@ -85,6 +85,8 @@ pub(crate) struct Outbox {
     pub routes: Vec<Route>,
     /// For each partition, the replica that answers this node's gateway: see `exchange`.
     pub nearest: Vec<Option<NodeId>>,
+    /// For each partition that has replicas on trial, the nearest one that is not.
+    pub nearest_older: Vec<Option<NodeId>>,
     /// For each partition, the other replicas that are fit to answer, the nearest first.
     pub further: Vec<Vec<NodeId>>,
     /// For each partition, all the replicas that report their progress.
@@ -120,6 +122,7 @@ impl Outbox {
             wall_clock: Timestamp::default(),
             routes: vec![Route::Pending; partitions],
             nearest: vec![None; partitions],
+            nearest_older: vec![None; partitions],
             further: vec![Vec::new(); partitions],
             running: vec![NodeSet::EMPTY; partitions],
             trial: Default::default(),
@@ -240,8 +243,26 @@ impl Outbox {
             let running = self.running[partition.index()].iter();
             replica = further.iter().copied().chain(running).find(|&node| node != first);
         }
+        if !matches!(request, QueryMessage::Request(_, Request { query: Query::Feed(..), .. }, _)) {
+            replica = self.unless_on_trial(replica, partition);
+        }
         if let Some(replica) = replica {
             self.send_query(replica, request);
+        }
+    }
+
+    /// The replica from which this node's gateway takes the answers to its logged commands.
+    pub fn answering(&self, partition: PartitionId) -> Option<NodeId> {
+        self.unless_on_trial(self.nearest[partition.index()], partition)
+    }
+
+    /// That replica, or an older one in its place: see `trial`.
+    fn unless_on_trial(&self, replica: Option<NodeId>, partition: PartitionId) -> Option<NodeId> {
+        match replica {
+            Some(node) if self.trial.of(partition).has(node) => {
+                self.nearest_older[partition.index()]
+            }
+            other => other,
         }
     }
 
