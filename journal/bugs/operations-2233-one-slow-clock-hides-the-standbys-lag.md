@@ -1,6 +1,6 @@
 # operations-2233: One slow clock hides the standby's lag
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,9 @@
 
 **Cause.** `api/src/standby.rs` and `standby/step.rs` subtract the ledger's time from a wall clock, and stop at zero. The alert takes the least of the nodes' figures.
 
-**The fix to try.** Measure with the ledger's time, or with the monotonic time since the cut arrived. Report a cut from the future as unknown.
+**Fix.** A node corrects its time by its offset from the other clocks. A position also counts as at least as old as its first report, by the monotonic clock, so no wall clock can hide a standby that stands still.
+`standby status` has only the standby's own clocks. If those are a second or more behind the cut, it says that the lag is unknown, and exits with 1.
 
-**Test.** [`one_slow_clock_hides_the_standbys_lag.py`](../../testing/known_issues/one_slow_clock_hides_the_standbys_lag.py) is expected to fail.
+**Test.** `a_slow_clock_does_not_make_an_old_position_look_new`.
+
+**What remains.** A standby's clock that is slow by less than the lag understates that lag in `standby status`. The nodes' figure and the alert are right.

@@ -1,6 +1,6 @@
 # operations-2246: An approved import hides that it waits for the clocks
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
@@ -8,6 +8,10 @@
 
 **Cause.** The node answers only that the outcome is not known yet.
 
-**The fix to try.** Answer `clocks_in_doubt`, or print the status's waits whenever a command gives up.
+The gateway does find `clocks_in_doubt`. But it has logged the act once, to learn that an approval is needed, and so may no longer say that nothing was taken.
 
-**Test.** [`an_approved_act_hides_that_it_waits_for_the_clocks.py`](../../testing/known_issues/an_approved_act_hides_that_it_waits_for_the_clocks.py) is expected to fail.
+**Fix.** An import or an operator's act that gives up prints what the status waits for. That covers every other wait too.
+
+**Test.** `an_act_that_gets_no_answer_says_what_the_ledger_waits_for`.
+
+**Cost.** Such a command takes up to 2 s longer to fail. An import is still silent for its 60 s.

@@ -64,6 +64,21 @@ pub struct PartitionPosition {
     pub digest: ExecutionDigest,
 }
 
+impl StandbyPosition {
+    /// Its age by a clock that shows this Unix time. It is unknown if that clock is clearly behind the ledger's time,
+    /// because such a clock would make an old position look new.
+    pub fn age_ms(&self, now_ms: u64) -> Option<u64> {
+        let is_slow = self.time.0.saturating_sub(now_ms) >= crate::NodeStatus::CLOCK_OFFSET_MAX_MS;
+        (!is_slow).then(|| now_ms.saturating_sub(self.time.0))
+    }
+
+    /// The same for a caller that has known of this position for a while. It is at least that old, whatever any wall
+    /// clock says.
+    pub fn lag_ms(&self, now_ms: u64, known_for: std::time::Duration) -> u64 {
+        self.age_ms(now_ms).unwrap_or(0).max(known_for.as_millis() as u64)
+    }
+}
+
 /// Why a standby's machine has stopped at its last good cut.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -135,5 +150,22 @@ impl StandbyStatus {
             Some(format!("{name} of the standby {state}"))
         };
         self.machines.iter().filter_map(warning).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_slow_clock_does_not_make_an_old_position_look_new() {
+        let position =
+            StandbyPosition { epoch: Epoch(1), time: Timestamp(1_000_000), partitions: Vec::new() };
+        let ages = [1_007_000, 999_900, 400_000].map(|now_ms| position.age_ms(now_ms));
+        assert_eq!(ages, [Some(7_000), Some(0), None]);
+        assert_eq!(position.lag_ms(400_000, Duration::from_secs(7)), 7_000);
+        assert_eq!(position.lag_ms(1_009_000, Duration::from_secs(7)), 9_000);
     }
 }

@@ -12,7 +12,7 @@ use wire::text;
 
 use super::lookup::report_read_error;
 use super::member_day::{self, OwnAction, change_own};
-use crate::admin_op::{AdminOpArgs, report_admin_error};
+use crate::admin_op::{AdminOpArgs, remark_on_waits, report_admin_error};
 use crate::arguments::ClientArgs;
 use crate::progress::Progress;
 use crate::proposing::{ProposeArgs, propose};
@@ -315,6 +315,9 @@ fn open(
         client.call(Call::Status).await.map_err(unreachable)?;
         anyhow::Ok(import.await)
     })??;
+    if matches!(summary, Err(ImportError::Interrupted(_))) {
+        remark_on_waits(client)?;
+    }
     match summary {
         Err(ImportError::NeedsApproval(act)) => {
             Ok(report_admin_error(&AdminError::NeedsApproval(act)))

@@ -1,4 +1,4 @@
-//! Nodes that start before their clocks are synchronized.
+//! Nodes that start before their clocks are synchronized, and how operators learn of such a wait.
 
 use std::fs;
 
@@ -43,4 +43,16 @@ fn holds_and_deadlines_wait_for_a_synchronized_clock_and_plain_transfers_do_not(
         assert_eq!(answer["outcome"], *outcome, "{answer}");
     }
     until(|| !is_awaited());
+}
+
+/// The same lines tell of a wait for the clocks, which an approved act's own answer does not show.
+#[test]
+fn an_act_that_gets_no_answer_says_what_the_ledger_waits_for() {
+    let dir = start_lab(1);
+    lab(&dir, &["kill witness", "kill b"]);
+    let act = "accounts block 1 --cluster lab.json";
+    until(|| {
+        let said = dir.command(act).output().unwrap().stderr;
+        String::from_utf8_lossy(&said).contains("The ledger is waiting for")
+    });
 }

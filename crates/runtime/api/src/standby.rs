@@ -47,6 +47,8 @@ pub enum Saved {
 
 struct Machine {
     report: StandbyReport,
+    /// When it first reported the position that it has now.
+    advanced_at: Instant,
     offer: Option<Offer>,
     /// The machine has fsynced the policy that this node had at that time.
     has_policy_of: Option<Instant>,
@@ -136,10 +138,16 @@ impl StandbyLink {
                 false => "`meridian standby promote --planned` to finish, or for `meridian standby reopen`".into(),
             });
         }
-        let now_ms = telemetry::unix_time().as_millis() as u64;
-        let describe = |report: &StandbyReport| StandbyMachine {
+        // This node's own clock may be wrong, so its time is corrected by what the other clocks say.
+        let own = status.nodes.iter().find(|node| node.name == status.seen_by);
+        let offset_ms = own.and_then(|node| node.clock_offset_ms).unwrap_or(0);
+        let now_ms = (telemetry::unix_time().as_millis() as u64).saturating_sub_signed(offset_ms);
+        let describe = |Machine { report, advanced_at, .. }: &Machine| StandbyMachine {
             name: report.machine.clone(),
-            lag_ms: report.position.as_ref().map(|position| now_ms.saturating_sub(position.time.0)),
+            lag_ms: report
+                .position
+                .as_ref()
+                .map(|position| position.lag_ms(now_ms, advanced_at.elapsed())),
             stopped: report.stopped,
             expires: report.expires,
             newest_rules: report.newest_rules,
@@ -149,9 +157,9 @@ impl StandbyLink {
         status.standby =
             policy.standby.filter(|known| !known.is_given_up && !is_witness).map(|known| {
                 let machines = self.machines.borrow();
-                let reports = machines.values().map(|machine| &machine.report);
                 let machines =
-                    reports.filter(|report| report.standby == known.id).map(describe).collect();
+                    machines.values().filter(|machine| machine.report.standby == known.id);
+                let machines = machines.map(describe).collect();
                 StandbyStatus { id: known.id, is_obsolete: known.of != self.ledger, machines }
             });
     }
@@ -162,6 +170,9 @@ impl StandbyLink {
         let policy = policy.map(PolicyFile::current);
         self.machines.send_modify(|machines| {
             machines.retain(|_, machine| machine.report.standby == report.standby);
+            let unmoved =
+                machines.get(&report.machine).filter(|it| it.report.position == report.position);
+            let advanced_at = unmoved.map_or(now, |it| it.advanced_at);
             let (offer, mut has_policy_of) = match machines.remove(&report.machine) {
                 Some(Machine { offer, has_policy_of, .. }) => (offer, has_policy_of),
                 None if machines.len() >= MACHINES_MAX => return,
@@ -179,7 +190,10 @@ impl StandbyLink {
                     offer = Some(Offer { number, policy, made_at: now });
                 }
             }
-            machines.insert(report.machine.clone(), Machine { report, offer, has_policy_of });
+            machines.insert(
+                report.machine.clone(),
+                Machine { report, advanced_at, offer, has_policy_of },
+            );
         });
         answer
     }

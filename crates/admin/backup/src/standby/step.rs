@@ -80,7 +80,7 @@ pub struct Found {
     /// Whether its directory is a node's by now.
     pub is_converted: bool,
     pub position: Option<StandbyPosition>,
-    /// The age of that cut, by the machine's clock.
+    /// The age of that cut, by the machine's clock, unless that is behind the cut.
     pub lag_ms: Option<u64>,
     pub halt: Option<Halt>,
     /// Why its data cannot be used.
@@ -211,7 +211,7 @@ impl Host<'_> {
         Ok(Found {
             is_running,
             is_converted,
-            lag_ms: position.as_ref().map(|position| now_ms.saturating_sub(position.time.0)),
+            lag_ms: position.as_ref().and_then(|position| position.age_ms(now_ms)),
             position,
             halt: load(self.data, &mut damage),
             followed: load(self.data, &mut damage),

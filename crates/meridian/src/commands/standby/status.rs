@@ -41,12 +41,17 @@ pub fn run(args: Args) -> Result<Report> {
     machines.retain(|(name, _)| access.cluster.data_nodes().any(|node| node.name == *name));
     let reached = machines.iter().filter_map(|(_, found)| found.as_ref().ok());
     let following = reached.filter(|found| state(found).0 == "following");
+    let is_followed = following.clone().next().is_some();
     let lag_ms = following.filter_map(|found| found.lag_ms).min();
     let mut text = match (&access.cluster.follows, lag_ms) {
         (None, _) => format!("This standby has been promoted to ledger {}.\n", access.cluster.id),
         (Some(follows), Some(lag_ms)) => {
             format!("The standby is {lag_ms} ms behind ledger {}.\n", follows.ledger.id)
         }
+        (Some(follows), None) if is_followed => format!(
+            "It is unknown how far the standby is behind ledger {}, because its machines' clocks are slow. Correct them.\n",
+            follows.ledger.id
+        ),
         (Some(follows), None) => format!("No machine follows ledger {}.\n", follows.ledger.id),
     };
     let mut rows = Vec::new();
