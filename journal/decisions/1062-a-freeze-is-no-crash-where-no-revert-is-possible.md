@@ -1,6 +1,6 @@
 # 1062: A freeze is no crash where no revert is possible
 
-**Status:** Current. It narrows [194](194-a-long-freeze-still-counts-as-a-crash.md).
+**Status:** Current, as narrowed by [replication-2422](../bugs/replication-2422-a-restored-process-went-unnoticed-on-bare-metal.md): only a freeze that the process's own clock has measured is excused. It narrows [194](194-a-long-freeze-still-counts-as-a-crash.md).
 
 A process that had lost a second went through restart recovery, in case its machine had been reverted. On bare metal, or with a generation counter, it now goes on as after a cut.
 Other hosts behave as before, and [a vouch](1060-operators-vouch-for-the-disks.md) ends their waits.

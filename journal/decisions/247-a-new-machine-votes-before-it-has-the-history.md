@@ -1,6 +1,6 @@
 # 247 A new machine votes before it has the old history
 
-**Status:** Current. It replaces the skipping that [163](163-old-history-in-object-storage.md) had planned.
+**Status:** [Undone](../bugs/replication-2423-an-emptied-node-voted-without-the-old-history.md). The gap and its backfill remain for the object stores, and for disks of release 9. It replaces the skipping that [163](163-old-history-in-object-storage.md) had planned.
 
 ## The problem
 

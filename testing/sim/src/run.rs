@@ -106,6 +106,7 @@ impl Plan {
                         2..5 => crate::disk_troubles::SMALL_WITNESS_BYTES,
                         _ => tuning.witness_bytes_max,
                     };
+                    tuning.defers_history = seed % 29 < 12;
                     let hosts = world.streams.of(Purpose::Hosts);
                     let some = Nodes(hosts.nonce());
                     world.setup.irreversible = hosts.pick(&[Nodes::default(), some, ALL]);

@@ -759,7 +759,7 @@ fn of_two_admin_hosts_that_replace_a_machine_at_once_neither_revokes_the_others_
 
 /// So many openings make a checkpoint due, and fill a run of the index.
 #[test]
-fn a_wiped_machine_copies_the_old_history_after_its_checkpoint_under_load() {
+fn a_wiped_machine_copies_the_old_history_before_its_checkpoint_under_load() {
     let dir = TestDir::new();
     dir.succeed("lab up --dir . --partitions 1 --sample 3700000");
     let load = format!("bench --seconds 10 --feeds --cluster lab.json {LIGHT_LOAD}");
@@ -770,8 +770,9 @@ fn a_wiped_machine_copies_the_old_history_after_its_checkpoint_under_load() {
     });
     dir.succeed("lab wipe a1 --dir .");
     dir.succeed("lab up --dir .");
-    let log = || fs::read_to_string(dir.path().join("logs/a1.log")).unwrap();
-    until(|| log().contains("the old history has been copied"));
+    // The lab is up only once no node lacks any history, so a gap would have been closed by now.
+    let log = fs::read_to_string(dir.path().join("logs/a1.log")).unwrap();
+    assert!(log.contains("fetching") && !log.contains("the old history has been copied"), "{log}");
     load.keeps_the_promises();
     ask(&dir, "verify");
 }

@@ -4,7 +4,8 @@
 //! counter that the hypervisor changes before the copy runs. The event loop reads it after its inputs and before
 //! its outputs, so no peer gets an answer to anything that only the copy has heard.
 //!
-//! A machine with that counter, or with no hypervisor, need not take a freeze for a revert.
+//! A machine with that counter, or with no hypervisor, need not take a freeze for a revert. `restored` covers a copy
+//! of the process alone.
 //!
 //! See "A process that has lost time" in docs/design/replication.md.
 

@@ -1,4 +1,7 @@
-//! Scripts in which a machine with an empty disk votes before it has copied the old history.
+//! Scripts in which a machine with an empty disk must copy the old history.
+//!
+//! It does so before it votes. A machine with release 9 votes first, so all scripts but the first show that the rest
+//! of the ledger copes with such a voter.
 
 use ledger::Transfer;
 use node::Time;
@@ -19,6 +22,7 @@ use crate::recovery::{Attempt, Failed, Stage};
 use crate::world::World;
 
 scripts![
+    wiped_node_copies_the_old_history_before_it_votes,
     wiped_node_votes_and_serves_without_the_old_history,
     node_without_the_old_history_calls_no_old_id_new,
     site_of_wiped_nodes_votes_only_with_a_whole_history,
@@ -34,8 +38,14 @@ scripts![
     repeated_recovery_does_not_start_without_the_old_history,
 ];
 
+/// Gives the ledger an old history, which its emptied machines then leave for later, as with release 9.
+fn make_history(world: &mut World) -> Transfer {
+    world.setup.tuning.replication.defers_history = true;
+    settle_an_old_transfer(world)
+}
+
 /// Settles a transfer, and then so many more that no log or dedup window has it.
-pub(super) fn make_history(world: &mut World) -> Transfer {
+fn settle_an_old_transfer(world: &mut World) -> Transfer {
     world.setup.tuning.replication.retain_absent_bytes = 500;
     world.setup.tuning.checkpoint_after_bytes = 500;
     world.restart(ALL);
@@ -58,7 +68,7 @@ fn allow_two_partial_copies_in_a_site(world: &mut World) {
 }
 
 /// Restarts the nodes on empty disks, which fill no gap until `let_backfill_go_on`.
-pub(super) fn wipe(world: &mut World, nodes: Nodes) {
+fn wipe(world: &mut World, nodes: Nodes) {
     for node in (nodes & world.setup.nodes).iter() {
         world.swap_disk(node, BadDisk::Empty);
         world.machine_mut(node).disk.backfill_stalled_until = Time::MAX;
@@ -90,6 +100,13 @@ fn has_the_whole_history(world: &World, site: Nodes) -> bool {
         let mut copies = disks.filter_map(|disk| disk.partitions.get(&partition));
         copies.any(|it| it.checkpoint.is_some() && it.archive.missing() == 0)
     })
+}
+
+fn wiped_node_copies_the_old_history_before_it_votes(world: &mut World) {
+    settle_an_old_transfer(world);
+    wipe(world, A1);
+    world.expect("a1 has caught up", |world| world.view(A1.id()).has_caught_up());
+    check!(!world.disk(A1).lacks_history(), "a1 has caught up without the old history");
 }
 
 fn wiped_node_votes_and_serves_without_the_old_history(world: &mut World) {

@@ -42,7 +42,6 @@ macro_rules! known_issues {
 known_issues![
     power_fails_during_a_grant_and_the_witness_loses_its_last_writes => "the ledger waits for an operator",
     site_restarts_and_the_witness_starts_empty => "partitions settle transfers",
-    wiped_node_copies_the_old_history_before_it_votes => "a1 has caught up without the old history",
     node_whose_wrong_balance_fits_its_check_value_does_not_report_it => "b3 has reported a wrong balance",
     leader_that_is_reverted_with_its_wall_clock_gives_no_early_time: ProductionRoles => "before its transfer was sent",
     two_reverted_machines_are_all_that_two_quorums_share: ProductionRoles => "without the committed entry",
@@ -177,17 +176,6 @@ fn site_restarts_and_the_witness_starts_empty(world: &mut World) {
     world.wait_about_a_second();
     world.start(ALL);
     world.expect_service();
-}
-
-/// A site's first empty replica votes as soon as it has the state and the log.
-fn wiped_node_copies_the_old_history_before_it_votes(world: &mut World) {
-    super::backfill::make_history(world);
-    super::backfill::wipe(world, A1);
-    world.expect("a1 has caught up", |world| world.view(A1.id()).has_caught_up());
-    crate::failure::check!(
-        !world.disk(A1).lacks_history(),
-        "a1 has caught up without the old history"
-    );
 }
 
 /// A copy of a1 could be committing with a3 and site B.

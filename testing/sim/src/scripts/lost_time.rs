@@ -2,12 +2,12 @@
 //! or a clock is wrong.
 //!
 //! No news of the reverted process's answers reaches it. `known_issues` has the same reverts without the delay.
-//! On bare metal a freeze must cause no wait. `vouches` has the same freezes on other hosts.
+//! On bare metal a freeze must cause no wait, but a restored process must be noticed. `vouches` has the same freezes on other hosts.
 
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::duplicates::{
     Snapshot, clone_with_memory, quiesce_and_take_snapshot, revert,
-    settle_on_three_voters_and_freeze_two, take_snapshot_after,
+    settle_on_three_voters_and_freeze_two, take_snapshot_after, take_snapshots_after,
 };
 use super::helpers::P0;
 use super::scripts;
@@ -44,6 +44,9 @@ scripts![
     site_on_bare_metal_is_frozen_while_the_witness_is_dead: BareMetal,
     site_goes_back_to_before_a_witness_on_bare_metal_froze: BareMetal,
     lone_site_loses_power_while_a_witness_on_bare_metal_is_frozen: BareMetal,
+    two_processes_on_bare_metal_are_restored_from_checkpoints: ProductionRoles & BareMetal,
+    witness_on_bare_metal_is_restored_from_a_checkpoint_during_a_cut: BareMetal,
+    frozen_node_on_bare_metal_does_not_begin_again: BareMetal,
     short_stalls_during_a_cut_do_not_add_up,
     wrong_clock_keeps_no_node_from_rejoining,
     wrong_clock_at_the_witness_makes_nobody_begin_again,
@@ -427,6 +430,34 @@ fn lone_site_loses_power_while_a_witness_on_bare_metal_is_frozen(world: &mut Wor
     world.restart(A);
     world.run(ms(2000));
     world.expect_service();
+}
+
+/// a2 and b1 are all that the transfer's quorum shares with the machines that still run.
+fn two_processes_on_bare_metal_are_restored_from_checkpoints(world: &mut World) {
+    let (snapshots, others) =
+        (take_snapshots_after(world, [A2, B1], |it| it.quiesce()), A3 | B3 | W);
+    world.cut(ALL - others, others);
+    world.pay_until_settled(A1);
+    world.pause(ALL - others, FOR_EVER);
+    world.cut(A2, B1);
+    world.wait(1100..=3000);
+    snapshots.into_iter().for_each(|snapshot| revert(world, snapshot));
+    world.reconnect(A2 | B1, A2 | B1 | others);
+    world.expect_refusal_at(B3);
+}
+
+fn witness_on_bare_metal_is_restored_from_a_checkpoint_during_a_cut(world: &mut World) {
+    witness_is_cloned_from_an_older_snapshot_during_a_cut(world);
+}
+
+fn frozen_node_on_bare_metal_does_not_begin_again(world: &mut World) {
+    let (node, before) = (world.rng.pick(&[A1, A2, A3, B1, W]), incarnations(world, ALL));
+    for millis in [1100, 4000] {
+        freeze(world, node, millis);
+        world.wait(0..=30);
+    }
+    world.expect("the cluster is back to normal", World::is_normal);
+    check!(incarnations(world, ALL) == before, "a node has begun again");
 }
 
 /// Site A is starved of CPU while it serves alone, and its timers fall seconds behind site B's.

@@ -4,8 +4,10 @@
 //! In both cases its peers have run for longer than it has. So each packet says how long its sender has
 //! run, and a process that has fallen behind begins again, as if it had crashed.
 //!
-//! That costs availability, because a crashed node may have to wait for absent ones. So a process whose machine
-//! cannot be reverted unnoticed takes a freeze for what it is, and goes on as after a cut.
+//! That costs availability, because a crashed node may have to wait for absent ones. So if the machine cannot be
+//! reverted unnoticed, a freeze that its own clock has measured is excused, and the process goes on as after a cut.
+//! Time that only the peers have seen pass still counts there. The process may have been restored from a checkpoint of
+//! its memory, or from a hibernation image, and its clock then goes on from where it was.
 //!
 //! A wrong clock can only cause a needless restart recovery, or fail to cause one. So that it cannot
 //! cause them for ever, a clock that is ahead again and again is ignored until it has kept in step for a while.
@@ -35,6 +37,8 @@ pub struct LostTime {
     /// When each node's clock, this one's included, last said that this process had lost time, and how
     /// often in a row.
     last_ahead: BTreeMap<NodeId, (Time, u32)>,
+    /// When the last excused freeze ended.
+    thawed_at: Time,
 }
 
 struct RoundTrip {
@@ -49,7 +53,9 @@ struct RoundTrip {
 impl LostTime {
     /// Records a heartbeat from a peer's accepted incarnation, which echoes this stamp of ours.
     pub fn note_echo(&mut self, from: NodeId, packet: &Packet, echoed: Stamp, clock: &Clock) {
-        if echoed > self.round_trip(from, packet).map_or(Stamp::ZERO, |it| it.echoed) {
+        // A round trip that began before an excused freeze would make that freeze look like lost time after all.
+        let latest = self.round_trip(from, packet).map_or(Stamp::ZERO, |it| it.echoed);
+        if echoed > latest && echoed >= self.thawed_at {
             let ours = clock.ran_for().saturating_sub(clock.now().saturating_sub(echoed));
             let (incarnation, theirs) = (packet.from_incarnation, packet.ran_for);
             self.round_trips.insert(from, RoundTrip { incarnation, echoed, ours, theirs });
@@ -67,6 +73,12 @@ impl LostTime {
         let ours = clock.ran_for() - since.ours;
         let lost = packet.ran_for.saturating_sub(since.theirs).saturating_sub(ours);
         (lost > LOST_TIME_MAX + ours / DRIFT).then_some(lost)
+    }
+
+    /// Allows every peer to have run for as much longer as this process has just been frozen.
+    pub fn excuse(&mut self, freeze: Duration, now: Time) {
+        self.round_trips.values_mut().for_each(|it| it.theirs += freeze + freeze / DRIFT);
+        self.thawed_at = now;
     }
 
     /// Records that the clock of `node` shows lost time, and returns whether to believe it.

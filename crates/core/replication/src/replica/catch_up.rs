@@ -205,6 +205,9 @@ impl Replica {
         // replica that has a checkpoint stays a whole copy, from which alone a recovery could start.
         let is_spare = self.are_neighbours_whole(cluster, from, index);
         let may_defer_history = !is_far && is_spare && self.has_no_checkpoint();
+        // A replica votes as soon as it has the checkpoint, so it must be a whole copy by then. The conditions above
+        // are those of release 9, whose nodes the simulator plays too.
+        let may_defer_history = may_defer_history && cluster.tuning().defers_history();
         cluster.emit(Effect::FetchCheckpoint { group: self.group, from, may_defer_history });
     }
 

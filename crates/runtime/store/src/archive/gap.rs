@@ -1,5 +1,6 @@
-//! The *gap*: a range of old records that a state transfer has left out, so that the replica could vote
-//! sooner. `state_transfer::backfill` closes it from its start, and the watermark takes away what is below it.
+//! The *gap*: a range of old records that a state transfer has left out, because the object stores have them.
+//! Release 9 also left out others, so that an empty replica could vote sooner.
+//! `state_transfer::backfill` closes it from its start, and the watermark takes away what is below it.
 //!
 //! Invariant: the gap is stored before any byte beyond it is written, and shrinks only over records that are
 //! durable. Its bytes read as zeros, which are no record, and it is never noted as damage.
