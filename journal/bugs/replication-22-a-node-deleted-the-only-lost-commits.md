@@ -1,6 +1,6 @@
 # replication-22: A node that had got all its replicas in a lost history deleted the only copy of that history
 
-**Status:** Partly fixed. The node keeps its disk and is named. So is a machine that was added only in the lost history, unless [no node remembers its version](#the-list-is-stored).
+**Status:** Fixed. The node keeps its disk and is named. So is a machine that was added only in the lost history, if [the ledger has recorded its version](#the-list-is-complete).
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -102,6 +102,15 @@ A recovery clears the list. It takes about 40 bytes for each change of seven mac
 
 What is left needs every data node to have missed that version or forgotten it: by an empty disk, by 64 later changes, or because an earlier release adopted it. The two histories above then again leave the same disks.
 No bounded list can do better, since the returning machine may be of any version.
+
+## The list is complete
+That proof covers only a bounded list, and nothing forces the bound: the list grows by one entry for each act of an operator. So nothing is dropped any more.
+From version 10 on, each data node also sends its list to the others every 5 s, and they take the versions that they lack. An emptied or new machine thus soon knows all that any peer does.
+A peer of another history, or with another version of the topology, is not believed, and a node's own entry always stands.
+
+`the_status_names_a_machine_that_could_have_been_removed_after_any_number_of_changes` and `the_status_names_a_machine_that_could_have_been_removed_although_a_node_has_started_empty` fail without these two changes. Neither was run on real processes.
+
+What is left is a version that no data node has a record of, because an earlier release adopted or dropped it. The cost is about 40 bytes in each write of a node's state for every change of machines.
 
 ## Evidence from outside
 A follower of a feed or a standby now stops the ledger as soon as its disks have gone back ([decision 1080](../decisions/1080-a-feed-cursor-proves-a-loss.md)). The cases above then need a loss that neither has seen.

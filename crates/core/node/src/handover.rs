@@ -89,6 +89,8 @@ pub(crate) enum Order {
     Health(GroupId, ExecutionHealth),
     Ask(CallId, Question),
     ProveLoss(Proof),
+    /// Only execution knows whether the ledger's version allows that.
+    ShareFormerMachines,
     /// An input that was given to the gateway, which takes no other until it has been answered.
     Input(Input),
 }

@@ -3,7 +3,7 @@
 use std::borrow::Borrow;
 use std::mem;
 
-use ledger::{PartitionId, Timestamp};
+use ledger::{PartitionId, Rules, Timestamp};
 use replication::{Location, NodeSet};
 use smallvec::SmallVec;
 
@@ -232,6 +232,9 @@ impl ExecutionStage {
         self.clocks.warn_of_skew(self.config.me, self.outbox.now);
         let load = self.utilisation.take_load(self.outbox.now);
         self.review_resumption();
+        if self.known_rules() >= Some(Rules::V10) {
+            self.replicator.order(Order::ShareFormerMachines);
+        }
         self.feed_watch.review(self.ledger_time(), self.outbox.now);
         let service = self.service();
         let Self { replicas, replicator, config, outbox, .. } = self;

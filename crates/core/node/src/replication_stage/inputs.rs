@@ -42,6 +42,7 @@ impl ReplicationStage {
                 Order::Ask(call, Question::Status) => self.askers.push((call, Reply::Status)),
                 Order::Ask(call, Question::ChangeMachines(it)) => self.change_machines(call, *it),
                 Order::ProveLoss(proof) => self.replicator.prove_loss(proof),
+                Order::ShareFormerMachines => self.replicator.share_former_machines(),
                 Order::Input(input) => {
                     self.step(now, input);
                     self.news.push(News::InputTaken);

@@ -95,7 +95,7 @@ impl Replicator {
             }
             // A pong proves only that the witness is in contact.
             Body::Pong(_) => {}
-            Body::Ping(_) => return None,
+            Body::Ping(_) | Body::FormerMachines(_) => return None,
             Body::Groups(messages) => {
                 messages.retain_mut(|GroupMessage { group, term, message }| {
                     match message {

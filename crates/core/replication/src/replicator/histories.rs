@@ -4,12 +4,29 @@
 use super::Replicator;
 use crate::liveness::clock::Time;
 use crate::loss::{Loss, Proof};
-use crate::packet::Verdict;
+use crate::packet::{Body, Verdict};
 use crate::replica::Replica;
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, NodeId};
 
+/// A peer that starts empty soon hears the list, and the list is small.
+const SHARE_FORMER_MACHINES_EVERY: Time = Time::from_secs(5);
+
 impl Replicator {
+    /// Tells the other data nodes which machines the earlier topologies had, if that is due. Call it regularly once the
+    /// ledger has version 10, because release 9 cannot read the message.
+    pub fn share_former_machines(&mut self) {
+        let (now, machines) = (self.cluster.now(), self.cluster.former_machines().clone());
+        if now < self.next_sharing || machines.is_empty() || self.holds_lost_commits() {
+            return;
+        }
+        self.next_sharing = now + SHARE_FORMER_MACHINES_EVERY;
+        let cluster = &mut self.cluster;
+        for peer in cluster.peers.alive().without(cluster.me()).without(cluster.witness()).iter() {
+            cluster.send_body(peer, Body::FormerMachines(machines.clone()));
+        }
+    }
+
     /// Whether this node has committed entries that the others have lost. Its state is then of
     /// another history than theirs, and it must neither answer from it nor pass it on.
     pub fn holds_lost_commits(&self) -> bool {

@@ -1,29 +1,47 @@
-//! The machines of the earlier versions that this node has had, which it stores. One history has one topology for each
-//! version, so other machines under the same number prove a second history. A version that it has missed shows nothing.
+//! The machines of every earlier version of the topology, which each data node stores. One history has one topology for
+//! each version, so other machines under the same number prove a second history.
+//!
+//! A machine of a lost history may be of any version, so nothing is ever dropped. That takes about 40 bytes for each
+//! change of machines. A node that has missed a version, or has started empty, learns it from its peers.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
 use super::{NodeId, Topology};
 
-/// How many changes of machines are remembered. The list is part of every write of the node's state.
-const CHANGES_KEPT: usize = 64;
-
 /// Each machine's ID, name and `since`.
 type Machines = Vec<(NodeId, String, u64)>;
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub(crate) struct FormerMachines(Vec<(RangeInclusive<u64>, Machines)>);
+pub struct FormerMachines(Vec<(RangeInclusive<u64>, Machines)>);
 
 impl FormerMachines {
     pub fn note(&mut self, topology: &Topology) {
-        let (version, machines) = (topology.version, machines_of(topology));
+        self.push(topology.version, machines_of(topology));
+    }
+
+    fn push(&mut self, version: u64, machines: Machines) {
         let before =
             self.0.pop_if(|(versions, it)| versions.end() + 1 == version && *it == machines);
         let first = before.map_or(version, |(versions, _)| *versions.start());
         self.0.push((first..=version, machines));
-        self.0.drain(..self.0.len().saturating_sub(CHANGES_KEPT));
+    }
+
+    /// This list, with the versions before `present` that only a peer's list has. Where the two differ, this one stands.
+    pub fn completed_by(&self, theirs: &Self, present: u64) -> Self {
+        let known: BTreeMap<_, _> =
+            theirs.versions(present).chain(self.versions(u64::MAX)).collect();
+        let mut completed = Self::default();
+        known.into_iter().for_each(|(version, machines)| completed.push(version, machines.clone()));
+        completed
+    }
+
+    fn versions(&self, before: u64) -> impl Iterator<Item = (u64, &Machines)> {
+        self.0.iter().flat_map(move |(versions, machines)| {
+            versions.clone().take_while(move |&it| it < before).map(move |it| (it, machines))
+        })
     }
 
     pub fn is_empty(&self) -> bool {

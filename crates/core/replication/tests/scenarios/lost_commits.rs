@@ -1298,6 +1298,24 @@ fn the_status_names_a_machine_that_could_have_been_removed_although_every_node_h
     });
 }
 
+#[test]
+fn the_status_names_a_machine_that_could_have_been_removed_after_any_number_of_changes() {
+    expect_a4_to_be_named_only_if_it_was_not_removed(|world| replace_b3(world, 70));
+}
+
+/// a1 is the only node that is shown a4's topology.
+#[test]
+fn the_status_names_a_machine_that_could_have_been_removed_although_a_node_has_started_empty() {
+    expect_a4_to_be_named_only_if_it_was_not_removed(|world| {
+        world.kill(&[1]);
+        world.machine(1).disk = Default::default();
+        world.start(&[1]);
+        world.run(3 * SECOND);
+        world.node(2).share_former_machines();
+        world.run(SECOND);
+    });
+}
+
 /// a4's topology names no commit of the lost history. But the ledger has had too few versions to have removed it.
 #[test]
 fn the_status_names_a_machine_of_a_lost_history_that_never_had_a_replica() {
