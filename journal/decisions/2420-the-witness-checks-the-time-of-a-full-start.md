@@ -22,4 +22,5 @@ The nodes see the same if only the witness is wrong, and one wrong clock must st
 
 ## The cost
 After a restart of every node beside a witness with a wrong, synchronized clock, holds and deadlines wait until that clock is corrected. Restarting the witness no longer ends that.
+Seed 2421210 of the simulator met that wait. Its operator, who corrects clocks only if the status asks, did so only when two had been wrong, and now also in this case.
 If the witness is silent after a full stop, the first entry waits 500 ms. Nothing changes for a running ledger.

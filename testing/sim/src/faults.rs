@@ -115,6 +115,7 @@ impl World<'_> {
         let first_iteration = now + rng.up_to(TICK);
         let (stored, topology) = (self.machine(id).load(), self.machine(id).topology.clone());
         let unix_ms = self.machine_mut(id).wall_clock.read(now).0;
+        self.machine_mut(id).starts += 1;
         // The order must not matter, so the nodes differ in it.
         let run_side_by_side: node::RunSideBySide = match id.0 % 2 {
             0 => |chores| chores.into_iter().map(node::Chore::run).collect(),

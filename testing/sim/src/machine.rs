@@ -30,6 +30,8 @@ pub struct Machine {
     pub wall_clock: WallClock,
     /// Whether either clock has ever jumped or drifted.
     pub has_had_a_wrong_clock: bool,
+    /// How many processes it has started.
+    pub starts: u32,
     pub disk: Disk,
     pub backup: Contents,
     /// Every disk that was swapped out and every snapshot of a disk, oldest first. The first is the
@@ -82,6 +84,7 @@ impl Machine {
             clock,
             wall_clock: WallClock::synchronized(id.0),
             has_had_a_wrong_clock: false,
+            starts: 0,
             volumes: vec![disk.contents.clone()],
             disk,
             backup: Contents::default(),

@@ -14,7 +14,7 @@ use service::{Call, Caller, PaymentCall, PaymentHistory, PaymentReply, Reply, St
 
 use crate::clock::WallClock;
 use crate::failure::check;
-use crate::nodes::DATA;
+use crate::nodes::{DATA, W};
 use crate::payment_workload::{party, step_call};
 use crate::world::World;
 
@@ -306,7 +306,15 @@ impl World<'_> {
         };
         let has_wrong_clocks =
             self.machines.iter().filter(|it| it.has_had_a_wrong_clock).count() > 1;
-        if self.clients.payments.is_none() || !has_wrong_clocks {
+        // One wrong clock must delay nothing, unless it is the witness's and every data node has restarted. To the
+        // nodes, that is the same as if both sites had started with a wrong time.
+        let has_restarted = |node| {
+            self.machine(node).starts > 1
+                || self.topology.machine(node).is_some_and(|it| it.since > 0)
+        };
+        let may_doubt_the_start = self.machine(W.id()).has_had_a_wrong_clock
+            && (self.running() & DATA).iter().all(has_restarted);
+        if self.clients.payments.is_none() || !has_wrong_clocks && !may_doubt_the_start {
             return;
         }
         self.run(crate::clock::ms(300));
