@@ -62,7 +62,7 @@ These were once in that table. Each test fails without its check. Speed was not 
 | The audit entries and cut-offs in memory, which a waiting scan shares with its partition | Each is sealed by itself, so a scan hashes only what it shows | `a_cutoff_that_has_changed_while_its_scan_waited_is_not_shown`, `a_cutoff_in_which_a_bit_has_flipped_is_not_shown` |
 | A connection's caller | It is sealed once the connection is admitted | `a_connection_whose_caller_has_changed_acts_for_nobody` |
 
-We did not have a second node confirm each answer, which would add a hop to every call. Not even that would close the gap.
+[We tried](../experiments/two-replicas-answer/README.md) to have a second replica confirm each balance, and busy accounts could then hardly be read. Not even that would close the gap.
 A member that sends the amount 3, and one that sends 1 without a checksum, and whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.
 Only a client that signed its requests and asked two nodes could tell.
 

@@ -167,5 +167,12 @@ The second stands for the case `is_under_way` of `records_that_a_replay_may_yet_
 `a_node_is_named_if_only_its_archive_shows_the_lost_transfer` had relied on the last hole: its node's log now writes true records after the forged ones. So it forges the peers' archives instead.
 A stranded log cannot be replayed, so only its marks are compared, like those of a replica that has moved: `few_lost_commits_are_kept_although_they_follow_a_gap_and_their_node_ran_on_another_disk` is expected to fail.
 
+## A second try for moved and stranded logs
+[`keep-unpinned-logs.patch`](../experiments/lost-histories/README.md) sets such a log apart only if the peers have neither its last sample nor a pin near it. Both expected failures then pass, and so do 200 random runs.
+But by the proof above, an innocent old disk looks the same. It was set apart too, which stopped the moves until an operator emptied it. That breaks the promise that a node on an old disk needs nobody.
+The loss that it would name takes a quorum that is reverted with its memory, a disk that is put back, and a move or a damaged checkpoint as well. So we did not keep it.
+
+What is left to try is to compare the archive before a moved replica's files are deleted, or a stranded one's records replaced. Those records are unconfirmed, and after a recovery they may rightly differ. So the log must be replayed first, which neither replica can do today.
+
 ## Evidence from outside
 A follower of a feed or a standby now stops the ledger as soon as its disks have gone back ([decision 1080](../decisions/1080-a-feed-cursor-proves-a-loss.md)). The cases above then need a loss that neither has seen, and we write no more special cases for them.

@@ -16,6 +16,10 @@ With such commits, any stalled disk would cost a round trip to the witness, and 
 A second model checked the proof, and agrees. It holds for any protocol, since the four have no trace of the commit. It covers a commit that waits for a machine's memory too.
 Its one premise is that a whole site and the witness can take over. The only escape breaks another promise: that the ledger serves with the witness and a machine dead.
 
+**Refusing machines without a generation counter** is the one way out that no protocol needs. We did not build it. Every virtual machine that we have run on lacks the counter, so no lab would start, and a cluster of release 9 on such machines could not be upgraded.
+Most hypervisors have a VM generation ID instead, but Linux tells of a change only after the copy has begun to run ([407](../decisions/407-ask-the-hypervisor-about-clones.md)). That would narrow the second to some milliseconds, and is untried, for lack of a hypervisor that we can revert.
+A copy of the process alone is [now noticed](replication-2422-a-restored-process-went-unnoticed-on-bare-metal.md).
+
 ## An early time
 A reverted leader's timers have gone back with it. A script saw a settlement time 769 ms before the transfer was sent, with every wall clock right.
 
