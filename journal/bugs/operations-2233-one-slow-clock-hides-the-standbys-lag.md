@@ -8,7 +8,7 @@
 
 **Cause.** `api/src/standby.rs` and `standby/step.rs` subtract the ledger's time from a wall clock, and stop at zero. The alert takes the least of the nodes' figures.
 
-**Fix.** A node corrects its time by its offset from the other clocks. A position also counts as at least as old as its first report, by the monotonic clock, so no wall clock can hide a standby that stands still.
+**Fix.** A node whose clock is behind the others corrects its time by that offset. A position also counts as at least as old as its first report, by the monotonic clock, so no wall clock can hide a standby that stands still.
 `standby status` has only the standby's own clocks. If those are a second or more behind the cut, it says that the lag is unknown, and exits with 1.
 
 **Test.** `a_slow_clock_does_not_make_an_old_position_look_new`.

@@ -138,9 +138,10 @@ impl StandbyLink {
                 false => "`meridian standby promote --planned` to finish, or for `meridian standby reopen`".into(),
             });
         }
-        // This node's own clock may be wrong, so its time is corrected by what the other clocks say.
+        // This node's own clock may be slow, and is then corrected by what the others say. It is never put back,
+        // because their readings arrive a little late, and the lag must not be understated.
         let own = status.nodes.iter().find(|node| node.name == status.seen_by);
-        let offset_ms = own.and_then(|node| node.clock_offset_ms).unwrap_or(0);
+        let offset_ms = own.and_then(|node| node.clock_offset_ms).unwrap_or(0).min(0);
         let now_ms = (telemetry::unix_time().as_millis() as u64).saturating_sub_signed(offset_ms);
         let describe = |Machine { report, advanced_at, .. }: &Machine| StandbyMachine {
             name: report.machine.clone(),
