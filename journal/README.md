@@ -838,7 +838,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-2163](bugs/liveness-2163-a-split-vote-after-an-eviction.md) | A split vote after an eviction makes the pause too long | Open |
 | [liveness-2456](bugs/liveness-2456-a-returned-site-does-not-end-the-refusals.md) | Beside a nearly full witness, a site's return does not end the refusals | Open |
 | [liveness-2457](bugs/liveness-2457-one-slow-relay-expires-payments.md) | One slow relay lets most of a bank's incoming payments expire | Fixed |
-| [liveness-2460](bugs/liveness-2460-mended-relays-jam-an-inbox.md) | A lone site's relay that has mended a message calls none absent | Open |
+| [liveness-2460](bugs/liveness-2460-mended-relays-jam-an-inbox.md) | A lone site's relay that has mended a message calls none absent | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |

@@ -8,6 +8,6 @@
 
 **Cause.** A relay that was once complete excuses dead peers. The two relays of a site are a quorum only for what was written while both sites served, or while that site served.
 
-**The fix to try.** Store the time as of which a relay last had all of the other site's messages, and doubt only the payments between that and the takeover. Doubting all would stop inboxes after every destroyed site, until operators had removed its relays.
+**The fix to try.** Store the time as of which a relay last had all of the other site's messages, and doubt only the payments between that and the takeover. But the relays cannot tell a site that is down from one that is destroyed. After a destroyed lone site, every bank with a payment in that time would have its inbox stopped until operators had removed the dead relays.
 
 **Test.** [`relays_deny_what_the_other_site_took_alone.py`](../../testing/known_issues/relays_deny_what_the_other_site_took_alone.py) is expected to fail.

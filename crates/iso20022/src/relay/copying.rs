@@ -25,8 +25,6 @@ const INTERVAL: Duration = Duration::from_millis(250);
 /// The least time between two walks, unless there is a loss.
 const WALK_INTERVAL: Duration = Duration::from_secs(60);
 const COPIES_AT_ONCE: usize = 128;
-/// A position is stored under this name once the disk has had all that every peer had. A loss deletes it.
-const ALL_PEERS: &str = "*";
 
 pub struct Copier {
     store: Arc<Store>,
@@ -36,7 +34,7 @@ pub struct Copier {
     pub peers: Vec<Peer>,
     /// The peers list the same messages, so only one at a time is asked for them.
     fetching: tokio::sync::Mutex<()>,
-    /// The store's count of losses at which it was found to have [`ALL_PEERS`].
+    /// The store's count of losses at which it was found to be complete: see [`Store::is_complete`].
     complete_at: Mutex<Option<u64>>,
 }
 
@@ -118,9 +116,9 @@ impl Copier {
         if *self.complete_at() == Some(losses) {
             return Ok(());
         } else if self.peers.iter().all(is_copied) {
-            self.store.set_copied_through(ALL_PEERS.into(), Position(1), losses).await?;
+            self.store.note_complete(losses).await?;
         }
-        if self.store.copied_through(ALL_PEERS.into()).await? == Position(1) {
+        if self.store.is_complete().await? {
             *self.complete_at() = Some(losses);
         }
         Ok(())

@@ -28,6 +28,8 @@ use super::protocol::{Envelope, Listing, Position, RECALL_PREFIX, is_digest};
 
 /// The write-ahead log needs this much, also to erase. A quarter of a smaller disk is kept instead.
 const RESERVE_BYTES: u64 = 256 << 20;
+/// This name stands among the peers once the disk has had all that every peer had.
+const ALL_PEERS: &str = "*";
 const EXPIRED_PER_COMMIT_MAX: u32 = 200;
 
 /// Where a message comes from.
@@ -223,9 +225,29 @@ impl Store {
         .await
     }
 
-    /// Makes the relay copy from its peers' beginnings again, also after a restart.
+    /// Whether the disk has once had all that every peer had, and has got back whatever it has discarded since.
+    pub async fn is_complete(&self) -> Result<bool> {
+        let query = "SELECT EXISTS (SELECT 1 FROM peers WHERE address = ?) AND NOT EXISTS (SELECT 1 FROM discarded)";
+        self.read(move |database| database.query_one(query, [ALL_PEERS], |row| row.get(0))).await
+    }
+
+    /// Notes that every peer has been copied, unless there has been a loss since the caller counted `losses`.
+    pub async fn note_complete(&self, losses: u64) -> Result<()> {
+        let counter = self.losses.clone();
+        self.write(move |database| {
+            if counter.load(SeqCst) == losses {
+                database.execute("REPLACE INTO peers VALUES (?, 1)", [ALL_PEERS])?;
+                database.execute("DELETE FROM discarded", [])?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Makes the relay copy from its peers' beginnings again, also after a restart. Nobody knows what is missing, so
+    /// it must hear every peer before it is complete again.
     pub async fn note_loss(&self) -> Result<()> {
-        self.lose(|_| Ok(())).await
+        self.lose(|database| database.execute("DELETE FROM peers", []).map(drop)).await
     }
 
     /// Erases what was stored before this Unix second, a little at a time so that new messages need not wait.
@@ -247,7 +269,12 @@ impl Store {
             event = "damaged",
             "member {sender}'s message {key:?} is damaged, and will be copied again"
         );
-        self.lose(move |database| rows::delete(database, position)).await
+        // Any one peer can supply it. Waiting for all would stop inboxes for as long as the other site is down.
+        self.lose(move |database| {
+            database.execute("REPLACE INTO discarded VALUES (?, ?)", params![sender.get(), key])?;
+            rows::delete(database, position)
+        })
+        .await
     }
 
     async fn lose(
@@ -260,7 +287,7 @@ impl Store {
         self.write(move |database| {
             losses.fetch_add(1, SeqCst);
             change(database)?;
-            database.execute("DELETE FROM peers", [])
+            database.execute("DELETE FROM peers WHERE address != ?", [ALL_PEERS])
         })
         .await?;
         self.losses.fetch_add(1, SeqCst);

@@ -28,6 +28,7 @@ fn steps() -> [String; 2] {
     );
     // A message from before format 2 has no digest, so only a comparison with the peers finds damage to it.
     // A recall that is sent again moves to the end. Its former position stays known, for readers who stand there.
+    // A damaged message is listed as discarded until it is back.
     let second = format!(
         "ALTER TABLE messages ADD COLUMN digest BLOB;
         CREATE TABLE former (position INTEGER PRIMARY KEY, sender INTEGER NOT NULL, key TEXT NOT NULL);
@@ -41,6 +42,10 @@ fn steps() -> [String; 2] {
         END;
         CREATE TRIGGER refund_former AFTER DELETE ON former BEGIN
             UPDATE usage SET bytes = bytes - {OVERHEAD_BYTES} WHERE member = old.sender;
+        END;
+        CREATE TABLE discarded (sender INTEGER NOT NULL, key TEXT NOT NULL, PRIMARY KEY (sender, key));
+        CREATE TRIGGER mended AFTER INSERT ON messages BEGIN
+            DELETE FROM discarded WHERE sender = new.sender AND key = new.key;
         END;"
     );
     [first, second]

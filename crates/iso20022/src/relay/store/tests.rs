@@ -179,6 +179,7 @@ async fn a_flipped_bit_is_never_served_and_makes_the_relay_copy_again() {
     let whole = Store::open(directory.path()).unwrap();
     put(&whole, 7, "return.1", "DE02", 1).await;
     whole.set_copied_through("peer".into(), Position(5), 0).await.unwrap();
+    whole.note_complete(0).await.unwrap();
     for is_found_by_scrub in [false, true] {
         let (store, _directory) =
             damaged_copy(&whole, |file| place_of("DE02", file).unwrap(), b"DE03").await;
@@ -189,6 +190,13 @@ async fn a_flipped_bit_is_never_served_and_makes_the_relay_copy_again() {
         store.set_copied_through("peer".into(), Position(6), 0).await.unwrap();
         assert_eq!(store.copied_through("peer".into()).await.unwrap(), Position(0));
         assert_eq!(get(&store, "return.1").await, Lookup::Missing);
+
+        // Once the message is back, the relay need not wait for peers that are down. After an unknown loss it must.
+        assert!(!store.is_complete().await.unwrap());
+        put(&store, 7, "return.1", "DE02", 1).await;
+        assert!(store.is_complete().await.unwrap());
+        store.note_loss().await.unwrap();
+        assert!(!store.is_complete().await.unwrap());
     }
 }
 
