@@ -9,7 +9,7 @@ Every `settlement book` then gives `conflict` for that member, which keeps money
 
 **Cause.** The ID depends only on the cut-off and the member. `settlement/src/attempts.rs` goes on to the next ID only after a refusal in the audit log, and takes any change under those IDs for an attempt.
 
-**Fix.** An ID that a transfer, a cut-off or another kind of change has taken counts as used up, and `settlement` looks for such a transfer before it books. The next ID keeps the first 96 bits, so every release still finds the booking. Its last 32 bits are a hash of the cut-off's ID, which no member knows. A wholly new ID would have hidden the booking from release 9's report.
+**Fix.** An ID that a transfer, a cut-off or another kind of change has taken counts as used up, and `settlement` looks for such a transfer before it books. The next ID keeps the first 96 bits, so every release still finds the booking. Its last 32 bits are a hash of the cut-off's ID, which no member knows. A wholly new ID would have hidden the booking from release 9's report. Our first fix also jumped after a *refused* act of another kind, where release 9 goes on to the next number. A tester then booked one net twice, with both releases at once.
 
 **Cost.** One lookup for each member that is not booked yet.
 

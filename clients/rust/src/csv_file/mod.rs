@@ -124,12 +124,17 @@ impl<const N: usize> CsvFile<N> {
         let needed = wanted.iter().filter(|&&(_, holds)| is_needed(holds));
         let names = Vec::from_iter(needed.map(|&(name, _)| name));
         let Header { delimiter, line, cells: header } = Header::likeliest(&start, &names);
-        // With line ends that the reader does not know, the whole file would pass for a header without rows. The
-        // rows' numbers give that away, whatever stands between the lines.
+        // With line ends that the reader does not know, rows would pass for a part of the header. Their numbers give that
+        // away. A byte that is not valid text, such as a mainframe's line end in ISO 8859-1, is read as U+FFFD.
         let has_numbers = header.iter().any(|cell| cell.parse::<i128>().is_ok());
-        let mut lines = start.split(|&byte| byte == b'\n').filter(|it| !it.trim_ascii().is_empty());
-        if has_numbers && lines.nth(1).is_none() {
-            let problem = "all of the file is on one line, which reads as a header; save it with ordinary line ends";
+        let may_end_a_line =
+            |it: &char| it.is_control() || "\u{2028}\u{2029}\u{fffd}".contains(*it);
+        let end = header.iter().flat_map(|cell| cell.chars()).find(may_end_a_line);
+        if let Some(end) = end.filter(|_| has_numbers) {
+            let problem = format!(
+                "the lines seem to end with U+{:04X}; save the file with ordinary line ends",
+                u32::from(end)
+            );
             return Err(BadFile::new(path, Some(line), problem));
         }
         let mut columns = wanted.map(|(name, holds)| Column { name, holds, at: None });

@@ -163,8 +163,8 @@ fn seconds_could_be_an_amounts_end_only_in_a_file_that_has_rows_without_them() {
 fn a_file_with_a_mainframes_line_ends_is_not_taken_for_a_header_without_rows() {
     // A byte that is not valid UTF-8 is read as the last of these.
     for end in ['\u{85}', '\u{2028}', '\u{15}', '\0', '\u{fffd}'] {
-        for last in ["", "\n", "\r\n\r\n"] {
-            let read = read_holds(&format!("credit,amount,note{end}2,500,rent{end}{last}"));
+        for (title, last) in [("", ""), ("", "\n"), ("Wages\n", "\n,,\n"), ("", "\n3,500,tax\n")] {
+            let read = read_holds(&format!("{title}credit,amount,note{end}2,500,rent{end}{last}"));
             assert!(read.is_err_and(|error| error.contains("ordinary line ends")), "{end:?}");
         }
     }

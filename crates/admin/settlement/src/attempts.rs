@@ -22,7 +22,7 @@ pub struct Attempts {
     seed: String,
     first_id: u128,
     refused: BTreeMap<u32, Refusal>,
-    /// The numbers whose IDs belong to something other than a funding or a withdrawal, and so can never book anything.
+    /// The numbers whose IDs something other than a funding or a withdrawal has used, so that they can never book anything.
     used_up: BTreeSet<u32>,
     done: Vec<(AdminOpId, Change)>,
 }
@@ -38,9 +38,8 @@ impl Attempts {
     pub fn note(&mut self, id: AdminOpId, change: Change, refusal: Option<Refusal>) {
         match (change, refusal) {
             (Change::Fund(..) | Change::Withdraw(..), None) => self.done.push((id, change)),
-            (Change::Fund(..) | Change::Withdraw(..), Some(refusal)) => {
-                self.refused.insert(id.0 as u32, refusal);
-            }
+            // Release 9 goes on to the next number after any refusal, and may be booking at this moment.
+            (_, Some(refusal)) => _ = self.refused.insert(id.0 as u32, refusal),
             _ => self.note_used_up(id),
         }
     }

@@ -46,7 +46,7 @@ fn an_id_that_another_kind_of_act_has_leads_to_one_that_no_member_can_guess() {
     let refusal = Some(Refusal::AccountBlocked);
     for (log, next) in [
         (vec![unblock(0, None)], JUMPS[0]),
-        (vec![unblock(0, refusal)], JUMPS[0]),
+        (vec![unblock(0, refusal)], 1),
         (vec![unblock(0, None), (JUMPS[0], fund(12, 500), refusal)], JUMPS[0] + 1),
         (vec![unblock(0, None), unblock(JUMPS[0], None)], JUMPS[1]),
     ] {

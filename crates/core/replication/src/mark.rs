@@ -79,10 +79,8 @@ pub struct MarkFound {
 }
 
 impl MarkFound {
-    /// The witness's name in a node's note of the places that are behind. No store's name has a space.
+    /// The witness's name in a node's note of the places that are current. No store's name has a space.
     pub const WITNESS: &str = "the witness";
-    /// This stands in that note if the node has been raising no mark at all.
-    pub const EVERY_STORE: &str = "every store";
 
     /// A mark that is taken for current, and that any disks reach.
     pub fn of_nothing() -> Self {

@@ -87,7 +87,7 @@ fn disks_that_are_behind_the_mark_neither_resume_nor_pass_a_recovery_whoever_vou
 
     // Without their notes these look like disks of release 9, which need no mark unless its store is down.
     for node in dir.cluster().data_nodes() {
-        fs::remove_file(node.data.join("stores-behind-the-mark")).unwrap();
+        fs::remove_file(node.data.join("places-with-the-mark")).unwrap();
     }
     lab(&dir, &["start all"]);
     await_a_wait_for(&dir, "is it mounted?");
@@ -119,8 +119,8 @@ fn a_mark_that_could_not_be_raised_before_the_stop_is_no_word() {
     until(|| ask(&dir, "status")["warnings"].to_string().contains("cannot raise the mark"));
     assert_eq!(pay(&dir, 1, [1, 2], 1)["outcome"], "settled");
     for node in dir.cluster().data_nodes() {
-        let note = node.data.join("stores-behind-the-mark");
-        until(|| fs::read_to_string(&note).is_ok_and(|text| text == "mark\n"));
+        let note = node.data.join("places-with-the-mark");
+        until(|| fs::read_to_string(&note).is_ok_and(|text| text == "the witness\n"));
     }
     // The witness has run on, so this needs no mark.
     lab(&dir, &["kill a", "kill b", "start all"]);
@@ -132,6 +132,20 @@ fn a_mark_that_could_not_be_raised_before_the_stop_is_no_word() {
     lab(&dir, &["start all"]);
     await_a_wait_for(&dir, "`meridian vouch a1 a2 a3 b1 b2 b3 witness`");
     await_a_wait_for(&dir, "a current mark");
+}
+
+#[test]
+fn a_witness_that_was_cut_off_is_no_word_although_nobody_paid_meanwhile() {
+    let dir = start_lab(1);
+    until(|| dir.cluster().data_nodes().all(|it| it.data.join("places-with-the-mark").exists()));
+    unmount_the_mark(&dir);
+    lab(&dir, &["cut witness:all"]);
+    for node in dir.cluster().data_nodes() {
+        let note = node.data.join("places-with-the-mark");
+        until(|| fs::read_to_string(&note).is_ok_and(|text| text.is_empty()));
+    }
+    lab(&dir, &["kill a", "kill b", "heal", "start all"]);
+    await_a_wait_for(&dir, "while the witness was out of touch");
 }
 
 /// Its disks could be copies from before an earlier first start, and only the mark would show that.

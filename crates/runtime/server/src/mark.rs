@@ -2,8 +2,8 @@
 //! what the mark is for, and when to raise it.
 //!
 //! A store that could not be written for some time has a mark that is too low. It would let disks pass that have gone
-//! back to any moment of that time. So a node notes such stores on its own disk, and every copy of that disk from that
-//! time then says that they are not to be relied on. The same goes for a witness that has been cut off.
+//! back to any moment of that time. So a node lists on its own disk the stores that are taking its mark, and every
+//! copy of that disk then says which may be relied on. It lists the witness too, unless that has been cut off.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -21,8 +21,8 @@ use uuid::Uuid;
 
 use crate::object_stores::open_mark_stores;
 
-/// The file in the data directory that lists the places which are behind, one on each line.
-const NOTE: &str = "stores-behind-the-mark";
+/// The file in the data directory that lists the places which are current, one on each line.
+const NOTE: &str = "places-with-the-mark";
 /// How long a store may fail before it counts as behind. One that loses its power just before the nodes do must not.
 const BEHIND_AFTER: Duration = Duration::from_secs(5);
 
@@ -81,9 +81,8 @@ struct Keeper {
     stores: Option<Stores>,
     ledger: Uuid,
     note: PathBuf,
-    /// What the note says. It is `None` if there is no note, or it cannot be read.
-    behind: Option<BTreeSet<String>>,
-    is_note_unreadable: bool,
+    /// What the note says. It is `None` if there is no note.
+    current: Option<BTreeSet<String>>,
     /// Whether the disk is from a release that kept no mark, and this is its first start since. No store can have a
     /// mark then, and waiting for one would make every upgrade that stops all the nodes need a vouch.
     is_first_run: bool,
@@ -95,15 +94,13 @@ struct Keeper {
 
 impl Keeper {
     fn new(stores: Option<Stores>, ledger: Uuid, data: &Path, has_data: bool) -> Self {
-        let (note, behind) = (data.join(NOTE), stores_behind(data));
-        let has_no_note = behind.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        let (note, current) = (data.join(NOTE), read_note(data));
         Self {
             stores,
             ledger,
             note,
-            is_note_unreadable: behind.is_err() && !has_no_note,
-            behind: behind.ok(),
-            is_first_run: has_data && has_no_note,
+            is_first_run: has_data && current.is_none(),
+            current,
             has_found_one: false,
             owed: BTreeMap::new(),
         }
@@ -121,12 +118,8 @@ impl Keeper {
         };
         let copies = self.stores.as_ref().map(|stores| stores.raise_mark(self.ledger, raise));
         let copies = copies.unwrap_or_default();
-        // An empty disk has no note. Its site must still be able to give the word, or it could never be refilled.
-        let is_behind = |store: &str| {
-            self.behind.as_ref().map_or(self.is_note_unreadable, |it| it.contains(store))
-        };
-        let mut found = summarise(&copies, |it| is_behind(it) || is_behind(MarkFound::EVERY_STORE));
-        found.was_witness_behind = is_behind(MarkFound::WITNESS);
+        let mut found = summarise(&copies, |store| self.is_behind(store));
+        found.was_witness_behind = self.is_behind(MarkFound::WITNESS);
         self.has_found_one |= found.mark.is_some();
         // These may be copies from before the upgrade, which only a store that answers can rule out.
         if self.is_first_run && found.fault.is_none() {
@@ -137,11 +130,14 @@ impl Keeper {
             let places = copies.iter().map(Place::of_store);
             self.note_who_is_behind(places.chain([Place::of_witness(of_witness, &own)]), &own, now);
             // Operators need not hear of a moment's trouble.
-            found
-                .fault
-                .take_if(|_| self.behind.iter().flatten().all(|it| it == MarkFound::WITNESS));
+            found.fault.take_if(|_| !copies.iter().any(|it| self.is_behind(&it.store)));
         }
         found
+    }
+
+    /// An empty disk has no note. Its site must still be able to give the word, or it could never be refilled.
+    fn is_behind(&self, place: &str) -> bool {
+        self.current.as_ref().is_some_and(|current| !current.contains(place))
     }
 
     /// A write that has timed out may still arrive, and so may another node's. So a store is judged by what it has.
@@ -151,8 +147,7 @@ impl Keeper {
         own: &Mark,
         now: Instant,
     ) {
-        let mut behind =
-            BTreeSet::from_iter(self.stores.is_none().then(|| MarkFound::EVERY_STORE.to_owned()));
+        let mut current = BTreeSet::new();
         for Place { name, found, fault } in places {
             let has_caught_up =
                 |(_, owed): &(_, Mark)| found.as_ref().is_some_and(|it| it.covers(owed));
@@ -160,19 +155,24 @@ impl Keeper {
             if has_caught_up {
                 self.owed.remove(&name);
             }
-            let Some(fault) = fault else { continue };
-            let (since, _) = self.owed.entry(name.clone()).or_insert_with(|| (now, own.clone()));
-            if self.behind.iter().any(|it| it.contains(&name)) && !has_caught_up {
-                behind.insert(name);
-            } else if now >= *since + BEHIND_AFTER {
-                tracing::warn!("{fault}");
-                behind.insert(name);
+            if let Some(fault) = fault {
+                let stays_behind = self.is_behind(&name) && !has_caught_up;
+                let (since, _) =
+                    self.owed.entry(name.clone()).or_insert_with(|| (now, own.clone()));
+                if stays_behind {
+                    continue;
+                } else if now >= *since + BEHIND_AFTER {
+                    tracing::warn!("{fault}");
+                    continue;
+                }
             }
+            current.insert(name);
         }
-        let text = String::from_iter(behind.iter().map(|store| format!("{store}\n")));
+        let text = String::from_iter(current.iter().map(|place| format!("{place}\n")));
         // A disk that fails here will also fail the log, which stops the node.
-        if self.behind.as_ref() != Some(&behind) && config::save_public(&self.note, &text).is_ok() {
-            (self.behind, self.is_first_run) = (Some(behind), false);
+        if self.current.as_ref() != Some(&current) && config::save_public(&self.note, &text).is_ok()
+        {
+            (self.current, self.is_first_run) = (Some(current), false);
         }
     }
 }
@@ -185,18 +185,24 @@ pub fn read_mark(cluster: &Cluster) -> Result<(MarkFound, Vec<String>)> {
     Ok((summarise(&copies, |_| false), having.collect()))
 }
 
-/// The places on which a recovery must not rely, by the word of this data directory.
+/// The places on which a recovery may rely, by the word of this data directory. It is `None` if that has no word.
 ///
 /// Until a disk has version 10, release 9 may have run on it. That raises no mark, and leaves the note as it was.
-pub(crate) fn not_to_be_relied_on(data: &Path, version: Option<Rules>) -> BTreeSet<String> {
-    let mut places = stores_behind(data).unwrap_or_default();
-    places.extend(version.filter(|&it| it < Rules::V10).map(|_| MarkFound::EVERY_STORE.into()));
-    places
+pub(crate) fn current_places(data: &Path, version: Option<Rules>) -> Option<BTreeSet<String>> {
+    let noted = read_note(data);
+    if version.is_none_or(|it| it >= Rules::V10) {
+        return noted;
+    }
+    let has_witness = noted.is_none_or(|it| it.contains(MarkFound::WITNESS));
+    Some(BTreeSet::from_iter(has_witness.then(|| MarkFound::WITNESS.into())))
 }
 
-/// The places that the node of this data directory has last noted to be behind.
-fn stores_behind(data: &Path) -> std::io::Result<BTreeSet<String>> {
-    Ok(std::fs::read_to_string(data.join(NOTE))?.lines().map(str::to_owned).collect())
+/// It is `None` if there is no note. One that cannot be read lists nothing.
+fn read_note(data: &Path) -> Option<BTreeSet<String>> {
+    match std::fs::read_to_string(data.join(NOTE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        read => Some(read.unwrap_or_default().lines().map(str::to_owned).collect()),
+    }
 }
 
 fn summarise(copies: &[MarkCopy], is_behind: impl Fn(&str) -> bool) -> MarkFound {
@@ -258,9 +264,9 @@ mod tests {
                 (decode(&mark(second + 2)).unwrap(), began + second * Duration::from_secs(1));
             let copies = [copy("slow", second), copy("stuck", 1)];
             keeper.note_who_is_behind(copies.iter().map(Place::of_store), &own, now);
-            let noted =
-                ["slow", "stuck"].map(|it| stores_behind(data.path()).unwrap().contains(it));
-            assert_eq!(noted, [false, second > 5], "after {second} s");
+            let noted = ["slow", "stuck"].map(|it| read_note(data.path()).unwrap().contains(it));
+            assert_eq!(noted, [true, second <= 5], "after {second} s");
         }
+        assert!(keeper.is_behind("one that this node has never raised"));
     }
 }

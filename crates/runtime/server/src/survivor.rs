@@ -268,7 +268,7 @@ impl Survivor<'_> {
             superseded_by,
             key,
             archive_gaps,
-            stores_behind_mark: crate::mark::not_to_be_relied_on(
+            places_with_mark: crate::mark::current_places(
                 self.data,
                 version.filter(|_| has_served),
             ),

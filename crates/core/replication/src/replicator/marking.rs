@@ -47,9 +47,14 @@ impl Replicator {
     }
 
     /// The positions that the witness last said it has. The caller notes on its disk if they stay behind the mark.
+    ///
+    /// A silent witness has none, even if the ledger is idle, since both sites could commit without it at any moment. A
+    /// site that serves alone could not.
     pub fn mark_of_witness(&self) -> Mark {
+        let (cluster, witness) = (&self.cluster, self.cluster.witness());
+        let would_hear = cluster.peers.alive().has(witness) || cluster.grant().holder().is_some();
         let commit = |group| {
-            let position = self.cluster.status(self.cluster.witness(), group)?.durable;
+            let position = cluster.status(witness, group).filter(|_| would_hear)?.durable;
             Some((group, Commit { position, ..Commit::default() }))
         };
         Mark { commits: self.cluster.topology().groups().filter_map(commit).collect() }
