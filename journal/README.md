@@ -68,6 +68,8 @@ These ten decisions explain the system, and are best read in this order.
 - [1063 Wide quorums hold from every start](decisions/1063-wide-quorums-from-every-start.md)
 - [2010 A lone site stops before its witness is full](decisions/2010-a-lone-site-stops-before-its-witness-is-full.md)
 - [2031 A mark outside the disks](decisions/2031-a-mark-outside-the-disks.md)
+- [2361 A lone site on bare metal takes one round trip for a step](decisions/2361-a-lone-site-on-bare-metal-asks-for-no-clock.md)
+- [2420 The witness checks the time with which both sites start](decisions/2420-the-witness-checks-the-time-of-a-full-start.md)
 
 ### Transfers and reads
 
@@ -395,6 +397,9 @@ These ten decisions explain the system, and are best read in this order.
 - [1890 The final figures of release 9](reports/1890-the-final-figures-of-release-9.md)
 - [1900 Confirmed payments, a site's return and twelve nodes, on separate machines](reports/1900-payments-on-separate-machines.md)
 - [1950 Every call timed, and release 8's programs against release 9](reports/1950-every-call-timed-and-release-8s-programs.md)
+- [2330 Where a confirmed payment's time goes, with both sites up](reports/2330-where-a-payments-time-goes.md)
+- [2360 Where the time goes at a lone site, and in a rejoin](reports/2360-where-a-lone-sites-time-goes.md)
+- [2450 What each call costs, and whether overloads end](reports/2450-what-each-call-costs-and-how-overloads-end.md)
 
 ### Independent audits
 
@@ -511,6 +516,17 @@ These patches are not part of the product.
 - [The witness permits contact with the other site](experiments/witness-permits-contact/README.md)
 - [Switches for the pace, the front and the store](experiments/pace-switches/README.md)
 - [Storage faults under load](experiments/storage-faults/README.md)
+- [A replica that abstains until its gap has closed](experiments/abstain-with-a-gap/README.md)
+- [A billion random IDs in the index alone](experiments/billion-ids/README.md)
+- [What each call costs a node's shared threads](experiments/call-costs/README.md)
+- [Probes of a lone site and of a rejoin](experiments/lone-site/README.md)
+- [Measuring the packed archive](experiments/packed-archive/README.md)
+- [A trace of a rejoin](experiments/rejoin-trace/README.md)
+- [What the relays' copies cost](experiments/relay-copies/README.md)
+- [Switches in the runtime](experiments/runtime-switches/README.md)
+- [Watching separate machines](experiments/separate-machines/README.md)
+- [Named benchmarks, one line each](experiments/speed/README.md)
+- [Two replicas confirm each balance](experiments/two-replicas-answer/README.md)
 
 ## Bugs
 
@@ -822,7 +838,10 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-2220](bugs/ledger-2220-a-refused-opening-succeeds-when-retried.md) | A refused opening creates its money when it is retried | Open |
 | [ledger-2221](bugs/ledger-2221-a-cursor-past-a-lost-cut-off-is-accepted.md) | A feed cursor past a lost cut-off is accepted once that number is taken again | Open |
 | [ledger-2222](bugs/ledger-2222-a-restore-reuses-the-audit-logs-numbers.md) | After a restore, a reader of the audit log misses new entries | Open |
-| [ledger-2232](bugs/ledger-2232-a-clock-counts-as-synchronized-once-ntpd-starts.md) | A clock counts as synchronized as soon as ntpd starts | Open |
+| [ledger-2232](bugs/ledger-2232-a-clock-counts-as-synchronized-once-ntpd-starts.md) | A clock counts as synchronized as soon as ntpd starts | Fixed |
+| [ledger-2420](bugs/ledger-2420-a-small-step-back-let-late-payments-settle.md) | After a small step back of every clock, late payments settled | Fixed |
+| [ledger-2421](bugs/ledger-2421-a-short-loss-of-time-hid-in-the-allowed-skew.md) | A reverted leader could settle a payment that was under 50 ms late | Fixed |
+| [ledger-2424](bugs/ledger-2424-a-machine-on-trial-answered-from-its-own-results.md) | A machine on trial answered members from its own results | Fixed |
 | [liveness-1367](bugs/liveness-1367-the-witness-missed-a-calls-deadline.md) | The witness did not reply to a call by its deadline | Fixed |
 | [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [liveness-1022](bugs/liveness-1022-an-overloaded-leader-answered-every-call-too-late.md) | An overloaded leader answered every call too late | Fixed |
@@ -835,7 +854,10 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-2123](bugs/liveness-2123-a-slow-grpc-reader-has-its-holds-refused.md) | A slow reader with a stock gRPC library has its incoming holds refused for some seconds | Open |
 | [liveness-2158](bugs/liveness-2158-listing-holds-stalls-every-bank.md) | Listing many holds takes healthy nodes out of service | Fixed |
 | [liveness-2159](bugs/liveness-2159-an-overload-sends-a-lone-sites-leaders-round.md) | An overload sends a lone site's leaders round and round | Narrowed |
-| [liveness-2163](bugs/liveness-2163-a-split-vote-after-an-eviction.md) | A split vote after an eviction makes the pause too long | Open |
+| [liveness-2163](bugs/liveness-2163-a-split-vote-after-an-eviction.md) | A split vote after an eviction makes the pause too long | Fixed |
+| [liveness-2363](bugs/liveness-2363-a-site-voted-while-it-was-still-copying.md) | A returning site voted in some groups while it was still copying the others | Fixed |
+| [liveness-2364](bugs/liveness-2364-six-healthy-nodes-wait-for-a-dead-witness.md) | Six healthy nodes wait for a dead witness | Open |
+| [liveness-2365](bugs/liveness-2365-a-site-dies-while-the-witness-restarts.md) | A site that dies while the witness restarts stops the ledger until operators vouch | Open |
 | [liveness-2456](bugs/liveness-2456-a-returned-site-does-not-end-the-refusals.md) | Beside a nearly full witness, a site's return does not end the refusals | Open |
 | [liveness-2457](bugs/liveness-2457-one-slow-relay-expires-payments.md) | One slow relay lets most of a bank's incoming payments expire | Fixed |
 | [liveness-2460](bugs/liveness-2460-mended-relays-jam-an-inbox.md) | A lone site's relay that has mended a message calls none absent | Fixed |
@@ -1002,13 +1024,13 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-2226](bugs/operations-2226-one-huge-net-stops-every-settlement.md) | One huge net stops every member's settlement | Fixed |
 | [operations-2227](bugs/operations-2227-the-recipe-for-a-default-credits-twice.md) | The manual's recipe for a default credits the bank twice | Fixed |
 | [operations-2231](bugs/operations-2231-two-runs-of-seal-make-replace-a-seal.md) | Two runs of `seal make` at once replace a seal | Fixed |
-| [operations-2233](bugs/operations-2233-one-slow-clock-hides-the-standbys-lag.md) | One slow clock hides the standby's lag | Open |
+| [operations-2233](bugs/operations-2233-one-slow-clock-hides-the-standbys-lag.md) | One slow clock hides the standby's lag | Fixed |
 | [operations-2241](bugs/operations-2241-a-new-root-shuts-out-release-8-commands.md) | A new root shuts out members that use the command of release 8 | Open |
 | [operations-2242](bugs/operations-2242-a-new-standby-is-revoked-from-the-start.md) | A new standby's certificate can be revoked from the start | Fixed |
 | [operations-2243](bugs/operations-2243-no-alert-while-payments-are-paused.md) | No alert fires while every payment is paused | Open |
 | [operations-2244](bugs/operations-2244-a-used-proposal-is-shown-as-awaiting-approval.md) | After a loss, a proposal that was used is listed as awaiting approval | Fixed |
 | [operations-2245](bugs/operations-2245-an-empty-node-without-stores-waits-in-silence.md) | An empty node whose cluster file lacks `history` waits for ever | Open |
-| [operations-2246](bugs/operations-2246-an-approved-import-hides-its-wait-for-the-clocks.md) | An approved import hides that it waits for the clocks | Open |
+| [operations-2246](bugs/operations-2246-an-approved-import-hides-its-wait-for-the-clocks.md) | An approved import hides that it waits for the clocks | Fixed |
 | [operations-2247](bugs/operations-2247-the-console-disagrees-with-the-status.md) | The console can look healthy when the status does not, and can give wrong advice | Open |
 | [operations-2455](bugs/operations-2455-a-promoted-standby-has-no-mark.md) | The manual left a promoted standby without a mark, and promised too much of a standby | Partly fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
@@ -1061,7 +1083,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-19](bugs/replication-19-two-partitions-wait-for-each-other.md) | Two restarted nodes each waited for the other's partition | Fixed |
 | [replication-20](bugs/replication-20-the-ledger-adopts-a-lost-topology.md) | A node that returns from a lost history makes the ledger adopt that history's moves | Partly fixed |
 | [replication-21](bugs/replication-21-moves-made-a-node-forget-its-withdrawal.md) | Ordinary moves made a node forget that it had withdrawn with lost commits | Fixed |
-| [replication-22](bugs/replication-22-a-node-deleted-the-only-lost-commits.md) | A node that had got all its replicas in a lost history deleted the only copy of that history | Partly fixed |
+| [replication-22](bugs/replication-22-a-node-deleted-the-only-lost-commits.md) | A node that had got all its replicas in a lost history deleted the only copy of that history | Fixed |
 | [replication-23](bugs/replication-23-an-innocent-node-stops-as-reverted.md) | A node that had never been reverted stopped as if it had been | Fixed |
 | [replication-37](bugs/replication-37-an-idle-nodes-log-keeps-growing.md) | The log of an idle node kept growing, although almost nothing in it was needed | Fixed |
 | [replication-38](bugs/replication-38-a-lost-replacement-makes-a-node-look-reverted.md) | A replacement that was lost with its history made an honest node stop as reverted | Fixed |
@@ -1120,6 +1142,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-2032](bugs/replication-2032-rolled-back-disks-paid-twice.md) | rolled-back disks paid twice, past each defence | Partly fixed |
 | [replication-2034](bugs/replication-2034-a-named-follower-could-never-end-the-wait.md) | a named follower could never end the wait | Fixed |
 | [replication-2036](bugs/replication-2036-copies-from-before-an-outage-of-the-marks-store.md) | copies from just before an outage of the mark's store pass for the newest | Open |
+| [replication-2422](bugs/replication-2422-a-restored-process-went-unnoticed-on-bare-metal.md) | On bare metal, a process that was restored from a checkpoint went unnoticed | Fixed |
+| [replication-2423](bugs/replication-2423-an-emptied-node-voted-without-the-old-history.md) | An emptied node voted before it had the old history | Fixed |
 | [replication-2452](bugs/replication-2452-a-word-from-those-who-saw-nothing.md) | Rolled-back disks resume on the word of something that saw nothing | Fixed |
 | [replication-2453](bugs/replication-2453-a-refilled-leader-takes-the-other-site-for-empty.md) | A refilled leader takes the other site for empty, and goes on unprotected | Fixed |
 | [replication-2454](bugs/replication-2454-two-starts-that-the-mark-does-not-guard.md) | Two starts that the mark does not guard | Open |
