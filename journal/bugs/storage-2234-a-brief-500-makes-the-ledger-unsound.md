@@ -1,13 +1,15 @@
-# storage-2234: Two seconds of errors from a store make `verify` say `unsound`
+# storage-2234: Two seconds of errors from a store made `verify` say `unsound`
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 **Found by:** A model that tested release 9 from outside, on real processes.
 
-**How it shows.** An object store answered the reads of an intact object with `500 InternalError` for two seconds. `verify` reported a damaged copy. It waits out a 503 of the same length.
+**How it showed.** An object store answered the reads of an intact object with `500 InternalError` for two seconds. `verify` reported a damaged copy. It waited out a 503 of the same length.
 
-**Cause.** `objects/src/error.rs` takes any 500 for possible rot, and `stores/inspect.rs` makes its three reads without a pause.
+**Cause.** Any 500 may be rot, and `stores/inspect.rs` made the three reads that decide it without a pause.
 
-**The fix to try.** Back off as for a 503, and call a copy damaged only if a much later read fails too.
+**Fix.** Those reads now take 5 s, as long as a 503 is waited for. A store that answers 500 for one object for longer, while it serves its label, still counts as having a damaged copy, since that is how rot shows.
 
-**Test.** [`two_seconds_of_500_make_the_ledger_unsound.py`](../../testing/known_issues/two_seconds_of_500_make_the_ledger_unsound.py) is expected to fail.
+**Test.** `two_seconds_of_internal_errors_are_not_taken_for_rot`. The script that showed the bug gave the verdict `sound`.
+
+**Cost.** A copy that has really rotted takes 5 s longer to be judged.

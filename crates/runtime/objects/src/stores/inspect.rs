@@ -15,8 +15,9 @@ use crate::{Backend, CONTENT_LEN, Fault, Name, OBJECT_LEN, Stores};
 
 /// The pauses before a request is repeated for a store that has asked for fewer.
 const BACKOFF_MS: [u64; 3] = [250, 1000, 4000];
-/// How often a piece must prove unreadable before it counts as rotten, so that a broken connection does not.
-const READS_OF_ROT: usize = 3;
+/// The pauses before each of the reads that must all fail for a piece to count as rotten. A store may answer 500 for
+/// a few seconds, or break a connection, and have lost nothing.
+const ROT_PAUSES_MS: [u64; 3] = [0, 1000, 4000];
 
 /// What some of the stores have under one name.
 pub struct Inspection {
@@ -79,9 +80,13 @@ impl Stores {
     pub(super) async fn copy_in(&self, backend: &Backend, name: Name) -> Result<Bytes, Fault> {
         let whole = backing_off(|| backend.get_whole(name, self.deadlines.bulk)).await;
         let Err(Fault::Unreadable(_)) = whole else { return whole };
-        let mut copy = Vec::with_capacity(OBJECT_LEN as usize);
+        let (mut copy, mut pauses) = (Vec::with_capacity(OBJECT_LEN as usize), ROT_PAUSES_MS);
         for piece in pieces().map(|piece| sealed_range(&piece)) {
-            copy.extend(self.unless_rotten(backend, name, &piece).await?.unwrap_or_default());
+            match self.unless_rotten(backend, name, &piece, pauses).await? {
+                Some(bytes) => copy.extend(bytes),
+                // The copy is damaged in any case, so its other pieces are not waited for.
+                None => pauses = [0; _],
+            }
             copy.resize(piece.end as usize, 0);
         }
         Ok(copy.into())
@@ -93,8 +98,10 @@ impl Stores {
         backend: &Backend,
         name: Name,
         piece: &Range<u64>,
+        pauses_ms: [u64; 3],
     ) -> Result<Option<Bytes>, Fault> {
-        for _ in 0..READS_OF_ROT {
+        for pause in pauses_ms {
+            tokio::time::sleep(Duration::from_millis(pause)).await;
             match backing_off(|| backend.get_part(name, piece.clone(), self.deadlines.bulk)).await {
                 Err(Fault::Unreadable(_)) => self.reach(backend).await?,
                 read => return read.map(Some),

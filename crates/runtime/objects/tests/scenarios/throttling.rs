@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use meridian_objects::{Backend, Fault, Location, Name, Stores};
 use parking_lot::Mutex;
@@ -24,6 +25,12 @@ struct Bucket {
 }
 
 fn bucket(refusal: Refusal, count: usize) -> Bucket {
+    bucket_refusing_for(refusal, count, Duration::MAX)
+}
+
+/// Its refusals also end this long after the first.
+fn bucket_refusing_for(refusal: Refusal, count: usize, time: Duration) -> Bucket {
+    let began = std::sync::OnceLock::new();
     let folders = [(); 2].map(|()| TempDir::new().unwrap());
     let folder = |name, at: usize| Backend::open(name, Location::Folder(folders[at].path().into()));
     let filled = stores([folder("a", 0).unwrap(), folder("b", 1).unwrap()], PATIENT);
@@ -36,7 +43,7 @@ fn bucket(refusal: Refusal, count: usize) -> Bucket {
             *written.lock() += 1;
             return respond(stream, "412 Precondition Failed", "");
         }
-        if key != "label" && *left.lock() > 0 {
+        if key != "label" && *left.lock() > 0 && began.get_or_init(Instant::now).elapsed() < time {
             *left.lock() -= 1;
             return respond(stream, refusal.0, refusal.1);
         }
@@ -64,6 +71,15 @@ fn a_burst_of_refusals_is_waited_out() {
         assert_eq!(stores.inspect(NAME, &["a".into()]).faults, [], "{refusal:?}");
         assert_eq!(*refusals.lock(), 0);
     }
+}
+
+#[test]
+fn two_seconds_of_internal_errors_are_not_taken_for_rot() {
+    let refusal = ("500 Internal Server Error", "<Error><Code>InternalError</Code></Error>");
+    let Bucket { stores, refusals, _folders, .. } =
+        bucket_refusing_for(refusal, usize::MAX, Duration::from_secs(2));
+    assert_eq!(stores.inspect(NAME, &["a".into()]).faults, []);
+    assert!(*refusals.lock() < usize::MAX);
 }
 
 #[test]
