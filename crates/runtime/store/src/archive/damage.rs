@@ -24,6 +24,8 @@ use crate::files::STEP_LEN;
 const NOTED_MAX: usize = 64;
 /// A length, the longest body that it can name, and a checksum. Another release may write such a record.
 const FRAME_LEN_MAX: u64 = 1 + u8::MAX as u64 + 4;
+/// A disk loses whole sectors. The edge of a packed block is that of a sector too.
+const SECTOR_LEN: u64 = 512;
 /// A check that would have to walk further than this is left to the scrub.
 const WALK_LEN_MAX: u64 = 1 << 30;
 const WALK_BYTES_PER_SECOND: u64 = 64_000_000;
@@ -209,6 +211,26 @@ impl Archive {
             offset = end;
         }
         false
+    }
+
+    /// The confirmed bytes that a record from this offset would have, with zeros for those that cannot be read.
+    /// Nothing has checked them.
+    pub fn remains_of_record(&self, at: ArchiveOffset) -> Vec<u8> {
+        let end = self.confirmed().0.min(at.0.saturating_add(Record::LEN_MAX as u64));
+        if at.0 < end { self.segments.read_what_it_can(at.0..end) } else { Vec::new() }
+    }
+
+    /// Joins a record that lies across the edge of a sector from our remains and a peer's, if its checksum then holds.
+    pub fn join_record(&self, RecordStart(at): RecordStart, theirs: &[u8]) -> Option<ArchiveBatch> {
+        // A peer that has all of it must send it the usual way, in which its later records are compared with ours.
+        if Record::decode(theirs, at).is_ok() {
+            return None;
+        }
+        let (ours, edge) = (self.remains_of_record(at), (SECTOR_LEN - at.0 % SECTOR_LEN) as usize);
+        [(&ours[..], theirs), (theirs, &ours[..])].into_iter().find_map(|(first, second)| {
+            let joined = sound_records(at, [first.get(..edge)?, second.get(edge..)?].concat());
+            (joined.bytes.len() > edge).then_some(joined)
+        })
     }
 
     /// Overwrites the records from this start on with a peer's. Those that were valid get the same bytes again,

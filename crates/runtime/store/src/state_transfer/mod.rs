@@ -53,6 +53,8 @@ enum Request {
     Check { partition: PartitionId, from: ArchiveOffset, to: ArchiveOffset },
     /// Answered with whether those changes are ready, and if so with them. They are a compressed stream within a plain one.
     Changes,
+    /// Answered with `Archive::remains_of_record`. It is sent only from version 10 on.
+    Remains { partition: PartitionId, from: ArchiveOffset },
 }
 
 /// Describes the source's archive and its index.

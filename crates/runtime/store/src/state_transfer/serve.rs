@@ -87,6 +87,10 @@ fn answer<'a>(
                 frame::write_bytes(&mut stream, &step)?;
                 storage.control.check()?;
             }
+            Request::Remains { partition, from } => {
+                let remains = partition_files(partition)?.archive.remains_of_record(from);
+                frame::write_value(&mut stream, &remains)?;
+            }
             Request::Close => return Ok(()),
         }
     }

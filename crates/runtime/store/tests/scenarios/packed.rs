@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use ledger::{ArchiveOffset, PartitionId};
+use ledger::{ArchiveOffset, PartitionId, Rules};
 use meridian_store::Error;
 use node::disk::{Done, Job, LookupResult};
 
@@ -141,6 +141,24 @@ fn a_lookup_in_the_middle_of_a_damaged_block_has_all_of_it_repaired() {
     machine.connect_to(&peer);
     assert_eq!(machine.look_up([decision.transfer.id]), [LookupResult::Unreadable]);
     wait_until("it is repaired", || machine.archive_bytes() == peer.archive_bytes());
+}
+
+/// Each block is intact on one replica, but the record that lies across the two is whole on neither.
+#[test]
+fn two_replicas_that_have_lost_neighbouring_blocks_repair_each_other() {
+    let [(mut one, _, decisions), (mut other, ..)] = [(); 2].map(|()| Machine::with_history(2_000));
+    let whole = one.archive_bytes();
+    [&mut one, &mut other].into_iter().for_each(|it| drop(it.restart()));
+    [&one, &other].iter().for_each(|it| it.store().raise_version(Rules::V10));
+    // A record may end just where a block does, so there are several such places.
+    for block in [2, 5, 8] {
+        one.flip_in_archive(block * BLOCK_LEN + 100);
+        other.flip_in_archive((block + 1) * BLOCK_LEN + 100);
+    }
+    one.connect_to(&other);
+    other.connect_to(&one);
+    wait_until("both are repaired", || [&one, &other].iter().all(|it| it.archive_bytes() == whole));
+    [&one, &other].iter().for_each(|it| it.expect_to_recall(&decisions));
 }
 
 /// The plain file's length alone would say that the archive reaches the checkpoint.
