@@ -27,7 +27,7 @@ const REPAIR_RETRY_GAP: Duration = Duration::from_secs(1);
 pub fn maintain_indexes(storage: &Storage) -> io::Result<()> {
     loop {
         let (held, mut busy) = (storage.all(), false);
-        let share = storage.filter_bytes / held.len().max(1) as u64;
+        let share = storage.filter_bytes.load(Relaxed) / held.len().max(1) as u64;
         for partition_files in held {
             busy |= partition_files.archive.maintain_index(share)?;
         }

@@ -19,6 +19,7 @@ mod marks;
 mod merge;
 mod pages;
 mod plan;
+mod resident;
 mod run;
 mod runs;
 mod stamps;
@@ -240,6 +241,11 @@ impl Index {
         memtable.unmerged -= new_ids;
         drop(memtable);
         self.runs.read().merge(new_ids, watermark, filter_bytes_max).map(|()| new_ids == ids_max)
+    }
+
+    /// The memory that the runs' filters take.
+    pub fn filter_bytes(&self) -> u64 {
+        self.runs.read().filter_bytes()
     }
 
     /// Asks the maintenance thread to rebuild the index: from the damaged run on, or else all of it.

@@ -70,8 +70,53 @@ fn every_id_is_found_through_merges_and_crashes_whatever_the_memory() {
             "the merges have fallen behind"
         );
         let ruled_out = (0..1_000).filter(|number| runs.rules_out(key(u128::MAX - number))).count();
-        assert!(if filter_bytes_max == u64::MAX { ruled_out > 950 } else { ruled_out == 0 });
+        let expected = match filter_bytes_max {
+            0 => 0..1,
+            u64::MAX => 951..1_001,
+            _ => 0..500,
+        };
+        assert!(expected.contains(&ruled_out), "{ruled_out}");
+        assert!(runs.filter_bytes() <= filter_bytes_max);
     }
+}
+
+/// One run with a filter of several strips, as an old ledger has.
+fn old_run(dir: &TempDir) -> (Runs, u64) {
+    let (runs, ids) = (open(dir), 600_000);
+    let decisions = (0..ids).map(|number| (key(number.into()), ArchiveOffset(number)));
+    runs.add(decisions, ArchiveOffset(ids), Timestamp(0)).unwrap();
+    (runs, ids)
+}
+
+/// Whole filters would need 16 bits for each ID, and with fewer every new ID would read the disk.
+#[test]
+fn a_few_bits_of_memory_for_each_old_id_spare_most_new_ones_a_read() {
+    let dir = TempDir::new().unwrap();
+    let (runs, ids) = old_run(&dir);
+    // The memory shrinks, and then grows again.
+    for (bits, percent_min) in [(8, 95), (4, 75), (1, 20), (0, 0), (2, 55), (7, 90), (17, 99)] {
+        for _ in 0..3 {
+            runs.merge(0, ALL_LOCAL, ids * bits / 8).unwrap();
+            assert!(runs.filter_bytes() <= ids * bits / 8);
+            expect_exactly(&runs, ids);
+        }
+        let spared = (0..10_000).filter(|number| runs.rules_out(key(u128::MAX - number))).count();
+        assert!(spared >= 100 * percent_min, "{bits} bits spare {spared} of 10,000");
+    }
+}
+
+/// Flushes wait for each step, and an old filter has gigabytes.
+#[test]
+fn a_start_reads_a_large_filter_in_steps_and_finds_every_id_meanwhile() {
+    let dir = TempDir::new().unwrap();
+    let (_, ids) = old_run(&dir);
+    let (runs, mut sizes) = (open(&dir), Vec::new());
+    for _ in 0..4 {
+        runs.merge(0, ALL_LOCAL, u64::MAX).unwrap();
+        sizes.push(runs.filter_bytes());
+        expect_exactly(&runs, ids);
+    }
+    assert!(sizes[0] < ids && sizes[3] >= 2 * ids, "{sizes:?}");
 }
 
 #[test]
