@@ -7,18 +7,22 @@ The lab has object storage. `meridian bench` sends it confirmed payments, with c
 accounts, and checks the answers. It is backed up in each of twelve rounds. The table has each figure's
 greatest value on any node, for each quarter of the run. A figure *grows* if its last quarter is a tenth
 above its second. Buffers fill at the pace of the load, so a short run shows growth that would end.
+The memory and the heap are given without the ID filters, which grow until they reach their budget.
 
 The exit status is 1 if a figure grows that should not, or if anything has failed.
 """
 
 import argparse
+import http.client
 import json
+import re
+import ssl
 import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 ROUNDS, QUARTERS = 12, 4
@@ -27,7 +31,7 @@ GROWTH = 1.1
 # Smaller changes are noise.
 GROWTH_MIN = 8
 # The index keeps every random ID for ever, and the stores and the backups keep every record.
-MEANT_TO_GROW = {"index, MB", "object stores, MB", "backups, MB"}
+MEANT_TO_GROW = {"index, MB", "ID filters, MB", "object stores, MB", "backups, MB"}
 
 Figures = Counter[str]
 
@@ -40,13 +44,29 @@ def megabytes_in(folder: Path) -> int:
     return blocks * 512 // 10**6
 
 
-def sample(node: dict) -> Figures:
+def gauges_of(lab: dict, node: dict) -> dict[str, int]:
+    """The node's metrics that have no labels."""
+    file = Path(lab["cluster"])
+    cluster = json.loads(file.read_text())
+    tls = ssl.create_default_context(cafile=file.parent / cluster["ca"])
+    tls.load_cert_chain(*(file.parent / cluster["operator"][it] for it in ("cert", "key")))
+    with closing(http.client.HTTPSConnection(node["api"], context=tls, timeout=60)) as connection:
+        connection.request("GET", "/metrics")
+        text = connection.getresponse().read().decode()
+    return {name: int(value) for name, value in re.findall(r"^(\w+) (\d+)$", text, re.MULTILINE)}
+
+
+def sample(lab: dict, node: dict) -> Figures:
     process, data = Path(f"/proc/{node['pid']}"), Path(node["data"])
     status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
     if "RssAnon" not in status:
         raise ProcessLookupError(f"{node['name']} has ended")
+    gauges = gauges_of(lab, node)
+    filters = gauges["meridian_id_filter_bytes"]
     figures = {
-        "memory, MB": int(status["RssAnon"].split()[0]) * 1024 // 10**6,
+        "memory, MB": (int(status["RssAnon"].split()[0]) * 1024 - filters) // 10**6,
+        "heap, MB": (gauges["meridian_heap_bytes"] - filters) // 10**6,
+        "ID filters, MB": filters // 10**6,
         "threads": int(status["Threads"]),
         "open files": len(list((process / "fd").iterdir())),
     }
@@ -62,7 +82,7 @@ def run_round(program: str, lab: dict, work: Path, ends: float) -> Figures:
     with subprocess.Popen(take, stdout=subprocess.DEVNULL, stderr=subprocess.STDOUT) as backup:
         while backup.poll() is None or time.monotonic() < ends:
             for node in lab["nodes"]:
-                peaks |= sample(node)
+                peaks |= sample(lab, node)
             time.sleep(SAMPLE_EVERY_S)
     if backup.returncode:
         sys.exit("a backup has failed")

@@ -1,6 +1,6 @@
 # 61 The allocator keeps freed memory, to avoid page-fault stalls
 
-**Status:** Current, but [292](292-huge-pages.md) turns huge pages on.
+**Status:** Current, but [292](292-huge-pages.md) turns huge pages on, and [2390](2390-the-allocator-and-a-bound-on-its-surplus.md) bounds what is kept.
 
 - About one second in 25 had a stall of 20 to 70 ms. A full scheduler trace showed threads in page faults on newly allocated memory.
 - The allocator now keeps what is freed, and a checkpoint no longer clones the window of recent decisions.

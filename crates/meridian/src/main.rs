@@ -58,7 +58,7 @@ Exit status: 0 success; 1 the command ran and its answer is no, such as a declin
 2 the command could not run.";
 
 fn main() {
-    memory::disable_purging();
+    memory::keep_what_is_freed();
     cores::avoid_disk_interrupt_core();
     let wants_json = || std::env::args_os().any(|word| word == "--json");
     match CommandLine::try_parse() {

@@ -42,8 +42,11 @@ fn start(cluster: &Cluster, name: &str) -> (Arc<Host>, SocketAddr) {
     peers.0.links.store(cluster.nodes.len(), Ordering::Relaxed);
     peers.0.contact.note_leader(Instant::now() + Duration::from_secs(3600));
     let stores = crate::open_stores(cluster, Some(me.site)).unwrap();
-    let settings =
-        store::Settings { filter_bytes: cluster.filter_bytes(), stores, is_witness: false };
+    let settings = store::Settings {
+        filter_bytes: crate::memory::first_filter_bytes(cluster),
+        stores,
+        is_witness: false,
+    };
     let store =
         Store::open(&data, &identity.identity(me), &[], peers.clone(), settings, drop, drop);
     let address = port.local_addr().unwrap();

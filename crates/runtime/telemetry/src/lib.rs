@@ -13,6 +13,7 @@ mod log;
 mod log_queue;
 mod lookups;
 mod members;
+mod memory;
 mod metrics;
 mod recent;
 
@@ -21,6 +22,7 @@ pub use log::{LOG_FILTER_VARIABLE, OPERATOR_TARGET, log_to_stderr};
 pub use log_queue::{log_has_room, stuck_log};
 pub use lookups::DiskLookup;
 pub use members::MemberCounts;
+pub use memory::note_memory;
 pub use metrics::{Business, Expiries, metrics};
 pub use recent::{Recent, recent, record_every_second};
 

@@ -192,9 +192,9 @@ impl Cluster {
         self.nodes.iter().map(|node| node.since).fold(self.topology_version, u64::max)
     }
 
-    /// The default is enough for 270 million IDs. The filters of older ones are read from the disk.
-    pub fn filter_bytes(&self) -> u64 {
-        u64::from(self.filter_memory_mib.unwrap_or(512)) << 20
+    /// Without this, each node sizes its filters by the memory that it has to spare.
+    pub fn filter_bytes(&self) -> Option<u64> {
+        self.filter_memory_mib.map(|mib| u64::from(mib) << 20)
     }
 
     /// The default is enough for over ten minutes of 40,000 confirmed payments a second.
