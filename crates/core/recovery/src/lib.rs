@@ -17,6 +17,7 @@
 //! | `doubt` | the requests that the lost machines may have answered otherwise |
 //! | `fallback` | the older copy that a replica keeps while its site catches up |
 //! | `witness_entries` | how the survivors get the entries that a lone site has left with the witness |
+//! | `replay` | how they execute those on the way, if there are too many to keep in memory |
 //! | `standby` | how the survivors go on from a standby's cut, if that is later |
 //! | `lineage` | whether an earlier cut is part of the survivors' history |
 //! | `plan` | which logs are kept, which copies are given up, and who votes |
@@ -30,6 +31,7 @@ mod fallback;
 mod lineage;
 mod plan;
 mod procedure;
+mod replay;
 mod risk;
 mod standby;
 mod survivor;
@@ -44,6 +46,7 @@ pub use fallback::Fallback;
 pub use lineage::CutPart;
 pub use plan::{Operator, Plan, Refusal, Roster};
 pub use procedure::{Machines, Outcome, Stop, recover};
+pub use replay::{Replay, Replayed};
 pub use risk::{Reason, Risk};
 pub use standby::{ArchiveExtent, Delivery, FromStandby, Piece, StandbyCut};
 pub use survivor::{Folder, Folders, Step, StepRefused};

@@ -11,16 +11,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use ledger::Epoch;
 use replication::disk::{Entry, LogRead, LogWrite, StoredLog};
 use replication::offline::{LogSummary, NodeSet, WitnessEntries, extension};
 use replication::{Applied, GroupId, LogId, Sealer, Signer};
 use serde::{Deserialize, Serialize};
 
 use crate::plan::Survivors;
-use crate::{Folder, Folders, Machines, Roster, Step};
+use crate::{Epochs, Folder, Folders, Machines, Replay, Roster, Step};
 
-/// How much travels in one step, over all the groups. Each step reads the survivors' logs again, so steps are few.
-const PIECE_BYTES: usize = 256 << 20;
+/// How much travels in one step, over all the groups. A survivor's memory holds several copies of it. If there is more,
+/// the survivors [replay](crate::replay) each piece before they get the next.
+const PIECE_BYTES: usize = 128 << 20;
 
 /// Consecutive entries of one group, as the witness stores them.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -77,6 +79,8 @@ struct Wanted {
     end: LogId,
     /// The replicas whose logs they continue.
     takers: NodeSet,
+    /// The epoch that they had reached before their latest piece.
+    before_last_piece: Epoch,
 }
 
 impl Survivors<'_> {
@@ -90,7 +94,22 @@ impl Survivors<'_> {
         };
         let from = takers().map(|taker| taker.log.committed.index).min()?.max(after.index) + 1;
         let is_wanted = from <= end.index && self.replicas(group).all(|it| it.log.last < end);
-        is_wanted.then(|| Wanted { from, end, takers: takers().map(|taker| taker.node).collect() })
+        let takers = takers().map(|taker| taker.node).collect();
+        is_wanted.then_some(Wanted { from, end, takers, before_last_piece: Epoch::default() })
+    }
+
+    /// The epochs in each copy of the group that a replay can rely on. The folders in `newer` have changed since
+    /// the seal.
+    fn copies<'a>(
+        &self,
+        group: GroupId,
+        sealed: &'a Folders,
+        newer: &'a Folders,
+    ) -> Vec<&'a Epochs> {
+        let present = self.replicas(group).filter(|it| !self.reverted(group).has(it.node));
+        let names =
+            present.filter(|it| it.log.kept_marks.is_none()).map(|it| self.topology.name(it.node));
+        names.filter_map(|name| newer.get(name).or(sealed.get(name))?.epochs.get(&group)).collect()
     }
 
     /// Where the group's longest log will end once it has the witness's entries, if they add anything.
@@ -111,24 +130,31 @@ pub(crate) fn carry_over<M: Machines>(
     let mut wanted: BTreeMap<_, _> =
         topology.groups().filter_map(|group| Some((group, survivors.wanted(group)?))).collect();
     let (witness, were_any) = ([topology.name(topology.witness()).to_owned()], !wanted.is_empty());
+    let outage = folders.values().map(|it| it.disk.grant).max().unwrap_or_default().first;
+    let mut newer = Folders::new();
     while !wanted.is_empty() {
-        let bytes_max = PIECE_BYTES / wanted.len();
-        let read = |(&group, &Wanted { from, end, .. }): (&GroupId, &Wanted)| LogRead {
-            group,
-            from,
-            to: end.index.saturating_add(1),
-            bytes_max,
+        // A group with small entries would otherwise get ever further ahead of the epochs that can be replayed.
+        let reached = |group| {
+            let copies = survivors.copies(group, folders, &newer);
+            copies.iter().map(|it| it.last).max().unwrap_or_default()
         };
-        let answers =
-            machines.perform(&witness, &Step::ReadSealed(wanted.iter().map(read).collect()))?;
+        let slowest = wanted.keys().map(|&group| reached(group)).min().unwrap_or_default();
+        let (bytes_max, mut reads) = (PIECE_BYTES / wanted.len(), Vec::new());
+        let is_due = |group, rest: &Wanted| rest.before_last_piece.min(reached(group)) <= slowest;
+        for (&group, rest) in wanted.iter_mut().filter(|(group, rest)| is_due(**group, rest)) {
+            rest.before_last_piece = reached(group);
+            let to = rest.end.index.saturating_add(1);
+            reads.push(LogRead { group, from: rest.from, to, bytes_max });
+        }
+        let asked = BTreeSet::from_iter(reads.iter().map(|read| read.group));
+        let answers = machines.perform(&witness, &Step::ReadSealed(reads))?;
         let mut pieces =
             BTreeMap::from_iter(answers.into_values().flat_map(|it| it.sealed_entries));
-        pieces.retain(|group, piece| wanted.contains_key(group) && piece.count > 0);
+        pieces.retain(|group, piece| asked.contains(group) && piece.count > 0);
         wanted.retain(|group, rest| {
-            pieces
-                .get(group)
-                .map(|piece| rest.from = rest.from.saturating_add(piece.count))
-                .is_some()
+            let count = pieces.get(group).map(|piece| piece.count);
+            rest.from = rest.from.saturating_add(count.unwrap_or(0));
+            count.is_some() || !asked.contains(group)
         });
         let takers = wanted.values().flat_map(|rest| rest.takers.iter());
         let takers = BTreeSet::from_iter(takers.map(|node| topology.name(node).to_owned()));
@@ -139,6 +165,16 @@ pub(crate) fn carry_over<M: Machines>(
             let mut logs = extended.values().filter_map(|folder| folder.disk.logs.get(group));
             rest.from <= rest.end.index && logs.any(|log| log.last.index + 1 >= rest.from)
         });
+        let can_replay = |it: &Folder| it.epochs.values().any(|it| it.committed_receipt.0 > 0);
+        let names =
+            Vec::from_iter(extended.iter().filter(|it| can_replay(it.1)).map(|it| it.0.clone()));
+        newer.extend(extended);
+        let copies =
+            Vec::from_iter(topology.groups().map(|it| survivors.copies(it, folders, &newer)));
+        if let Some(replay) = Replay::allowed_by(&copies, outage).filter(|_| !wanted.is_empty()) {
+            newer
+                .extend(machines.perform(&names, &Step::Replay { ledger: roster.ledger, replay })?);
+        }
     }
     Ok(were_any)
 }

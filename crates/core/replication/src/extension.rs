@@ -1,4 +1,4 @@
-//! Adds the witness's entries to a stopped node's log, for a disaster recovery.
+//! Adds the witness's entries to a stopped node's log, for a disaster recovery, and drops those that it has replayed.
 //!
 //! The witness is trusted for nothing here. Only a leader can have sealed an entry, and each names the one before
 //! it and how far the log was committed. So the worst that a false witness can offer is some leader's true log.
@@ -6,7 +6,8 @@
 //! Invariant: the log loses no entry that may be committed, and its end never falls.
 
 use crate::codec::encode;
-use crate::disk::{Entry, GroupWrite, StoredGroup};
+use crate::disk::{Entry, GroupWrite, LogWrite, StoredGroup};
+use crate::log::Log;
 use crate::log::config::Applied;
 use crate::log::entry_id::EntryId;
 use crate::log::marks::Marks;
@@ -14,6 +15,48 @@ use crate::replica::storage::{self, GroupState};
 use crate::sealed_entry::{SealedEntry, Unsealed};
 use crate::sealing::Sealer;
 use crate::topology::{GroupId, Topology};
+
+/// A stopped node's log of one group, as far as it is known to be committed.
+pub struct CommittedLog {
+    group: GroupId,
+    log: Log,
+    committed: u64,
+    state: Vec<u8>,
+}
+
+impl CommittedLog {
+    /// It is `None` if the entries do not continue the checkpoint.
+    pub fn of(
+        topology: &Topology,
+        checkpoint: Option<Applied>,
+        stored: StoredGroup,
+    ) -> Option<Self> {
+        let (group, state) = (stored.group, stored.state.clone());
+        let applied = checkpoint.unwrap_or_else(|| Applied::origin(topology.group_config(group)));
+        let (log, GroupState { committed, .. }, storage) =
+            storage::recover(applied, Some(stored), topology.recovered_in());
+        storage.kept_marks.is_none().then_some(Self { group, log, committed, state })
+    }
+
+    /// Those after the checkpoint.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        let all = self.log.entries_from(self.log.base().index + 1);
+        all.take_while(|entry| entry.index <= self.committed)
+    }
+
+    /// What a checkpoint at one of those entries stores, and the write that then drops the entries that it covers.
+    pub fn checkpoint_at(&self, index: u64) -> (Applied, LogWrite) {
+        let compaction = GroupWrite {
+            group: self.group,
+            clear: false,
+            entries: Vec::new(),
+            compact_below: Some(index + 1),
+            state: self.state.clone(),
+            forgets_loss: false,
+        };
+        (self.log.applied_at(index), LogWrite { node_state: None, groups: vec![compaction] })
+    }
+}
 
 /// The write that continues a log with these entries of the witness, as far as they fit. It is `None` if they add
 /// nothing, so it can be worked out again after a crash.

@@ -5,7 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use config::{Amendment, Cluster, Loss, Policy, PolicyFile, Predecessor, Site, Stamp};
-use ledger::PartitionId;
+use ledger::{Partition, PartitionId};
+use node::Tuning;
 use recovery::{ArchiveExtent, Delivery, Folder, Plan, Roster, SealedEntries, Step};
 use replication::{Address, Applied, GroupId, Machine, SitesKey};
 use store::Identity;
@@ -97,7 +98,8 @@ impl Survivor<'_> {
         // Another run of the command may have changed the directory since it was read without the
         // lock.
         let claim = Claim::new(self.data)?;
-        if let Step::Extend { .. } | Step::Store(_) | Step::Convert(_) = step {
+        if let Step::Extend { .. } | Step::Replay { .. } | Step::Store(_) | Step::Convert(_) = step
+        {
             claim.make_log_durable()?;
         }
         let folder = self.describe(claim.read()?)?;
@@ -124,6 +126,16 @@ impl Survivor<'_> {
                     checkpoints.iter().find(|(of, ..)| *of == group).map(|(_, at, _)| at.clone())
                 };
                 Ok(claim.write_log(folder.extension(log, checkpoint_of, pieces))?)
+            }
+            Step::Replay { replay, .. } => {
+                let (placement, window) =
+                    (self.cluster.placement()?, Tuning::default().dedup_window);
+                Ok(claim.replay(replay.retention(), |log, checkpoint, append| {
+                    let id = PartitionId(log.group.0);
+                    let empty = || Partition::with_dedup_window(id, placement, window);
+                    let replayed = replay.run(folder, log, (checkpoint, empty), append)?;
+                    Ok(replayed.map(|it| (it.applied, it.image, it.compaction)))
+                })?)
             }
             Step::Deliver { plan, pieces } => {
                 for (group, delivery) in plan.deliveries_to(self.name) {

@@ -34,13 +34,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, Segments};
 use crate::checkpoint::{self, CheckpointFile, Stack};
-use crate::control::Pacer;
+use crate::control::{Control, Pacer};
 use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
 use crate::files::{
     Reaper, ThrottledWriter, checked, create_dir, replace, sync_dir, with_checksum,
 };
 use crate::frame::{FrameReader, FrameWriter};
+use crate::log::Log;
 use crate::offline::read_if_present;
 use crate::partitions::Storage;
 
@@ -99,16 +100,33 @@ impl KeptCheckpoints {
     }
 }
 
+/// The parts of a store that make a fallback. A disaster recovery has them without a running store.
+#[derive(Clone, Copy)]
+pub struct Maker<'a> {
+    pub data_dir: &'a DataDir,
+    pub log: &'a Log,
+    pub fallbacks: &'a Keeper,
+    pub control: &'a Control,
+    pub reaper: &'a Reaper,
+}
+
+impl<'a> From<&'a Storage> for Maker<'a> {
+    fn from(Storage { data_dir, log, fallbacks, control, reaper, .. }: &'a Storage) -> Self {
+        Self { data_dir, log, fallbacks, control, reaper }
+    }
+}
+
 /// Makes a fallback of a checkpoint that is about to be replaced, if one is needed, and deletes the
 /// partition's needless ones. The caller keeps the checkpoint from changing meanwhile, and so the log
 /// from being compacted beyond it.
-pub fn keep(
-    storage: &Storage,
+pub fn keep<'a>(
+    storage: impl Into<Maker<'a>>,
     partition: PartitionId,
     old: Option<&Stack>,
     (new_index, new_epoch): (u64, Epoch),
 ) -> io::Result<()> {
-    let (data_dir, mut kept) = (&storage.data_dir, storage.fallbacks.changing.lock());
+    let storage: Maker = storage.into();
+    let (data_dir, mut kept) = (storage.data_dir, storage.fallbacks.changing.lock());
     let wanted = storage.fallbacks.wanted.lock().clone();
     let mut stored = Vec::new();
     for (id, dir) in list(data_dir, partition)? {
@@ -117,14 +135,14 @@ pub fn keep(
             sync_dir(&dir)?;
             stored.push(id);
         } else {
-            kept.remove_dir(&dir, &storage.reaper)?;
+            kept.remove_dir(&dir, storage.reaper)?;
         }
     }
     let old_epoch = old.map(|stack| stack.header().epoch).unwrap_or_default();
     let Changes { make: new, delete } = wanted.before_replacing(&stored, (old_epoch, new_epoch));
     delete
         .into_iter()
-        .try_for_each(|id| kept.remove_dir(&dir_of(data_dir, partition, id), &storage.reaper))?;
+        .try_for_each(|id| kept.remove_dir(&dir_of(data_dir, partition, id), storage.reaper))?;
     let Some(id) = new else { return Ok(()) };
     make(storage, partition, id, old, new_index)?;
     let dir = dir_of(data_dir, partition, id);
@@ -137,13 +155,13 @@ pub fn keep(
 }
 
 fn make(
-    storage: &Storage,
+    storage: Maker,
     partition: PartitionId,
     id: FallbackId,
     old: Option<&Stack>,
     new_index: u64,
 ) -> io::Result<()> {
-    let data_dir = &storage.data_dir;
+    let data_dir = storage.data_dir;
     let checkpoint_index = old.map(|stack| stack.header().applied.index);
     // A log that follows a gap is of use only with the checkpoint that is about to close it. A fallback
     // without its entries would keep that one from being made. But if the new checkpoint is beyond the
@@ -159,7 +177,7 @@ fn make(
         replace(&dir.join(NODE_STATE), &with_checksum(&node_state))?;
     }
     let header = Header { checkpoint_index, reserved: None, state, entries: entries.len() };
-    write_log(&dir, &header, Pacer::new(&storage.control, BYTES_PER_SECOND), |frames| {
+    write_log(&dir, &header, Pacer::new(storage.control, BYTES_PER_SECOND), |frames| {
         for Entry { index, term, entry_type, context, data, .. } in &entries {
             let is_conf_change = *entry_type != Default::default();
             write_item(frames, &(index, term, is_conf_change, &context[..], &data[..]))?;

@@ -6,6 +6,7 @@
 
 mod delivery;
 mod gap;
+mod replay;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,6 +22,7 @@ use replication::{Applied, GroupId};
 
 pub use self::delivery::Incoming;
 pub use self::gap::{OpenGap, Unfilled};
+pub use self::replay::AppendRecords;
 use crate::archive::{Archive, Segments, sound_records};
 use crate::checkpoint::{self, Stack};
 use crate::data_dir::DataDir;

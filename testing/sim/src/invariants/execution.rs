@@ -207,7 +207,7 @@ impl World<'_> {
     }
 
     /// Checks an image as it leaves its replica.
-    pub(super) fn check_image(&mut self, node: NodeId, action: &str, image: &CheckpointImage) {
+    pub(crate) fn check_image(&mut self, node: NodeId, action: &str, image: &CheckpointImage) {
         let (partition, epoch) = (image.partition(), image.epoch());
         let reference = self.invariants.reference(partition).state_at(epoch);
         check!(

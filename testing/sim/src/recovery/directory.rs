@@ -3,14 +3,16 @@
 
 use std::rc::Rc;
 
-use ledger::PartitionId;
+use ledger::{Partition, PartitionId};
+use node::disk::{Checkpoint, Job, Stored};
 use node::fallbacks::StoredFallback;
-use recovery::{Folder, Plan, SealedEntries, Step};
-use replication::disk::LogRead;
+use recovery::{Folder, Plan, Replay, Replayed, SealedEntries, Step};
+use replication::disk::{LogRead, StoredGroup};
 use replication::{GroupId, NodeId, SitesKey};
 use uuid::Uuid;
 
 use super::command::{Failed, Stage};
+use crate::disk::CheckpointFile;
 use crate::faults::BadDisk;
 use crate::machine::Machine;
 use crate::nodes::{self, W, name};
@@ -53,6 +55,36 @@ impl World<'_> {
         if let Some(note) = process.up_to_date.poll(reading, process.node.replicator()) {
             disk.contents.metadata.up_to_date = Some(note);
         }
+    }
+
+    /// Replays one partition, and checks its records and its checkpoint as those of a running node are checked.
+    fn replay_sealed(
+        &mut self,
+        node: NodeId,
+        folder: &Folder,
+        replay: Replay,
+        (stored, checkpoint): (StoredGroup, Option<Checkpoint>),
+    ) {
+        let id = PartitionId(stored.group.0);
+        let (placement, window) = (self.setup.placement, self.setup.tuning.dedup_window);
+        let empty = || Partition::with_dedup_window(id, placement, window);
+        let replayed = replay.run(folder, stored, (checkpoint, empty), |records, _| {
+            self.check_disk_job(node, &Job::Archive(id, records.clone().into()));
+            self.machine_mut(node).disk.contents.files(id).archive.append(records).map_err(drop)
+        });
+        let Ok(Some(Replayed { applied, image, compaction })) = replayed else { return };
+        say!(
+            self,
+            Events,
+            "RECOVER on {}: p{} has replayed epoch {}",
+            name(node),
+            id.0,
+            image.epoch()
+        );
+        self.check_image(node, "has replayed", &image);
+        let contents = &mut self.machine_mut(node).disk.contents;
+        contents.store(id, CheckpointFile::new(applied, image).into(), &replay.retention());
+        contents.write(compaction);
     }
 
     /// Performs one step of a recovery on one machine. `goes_on` is called before each stage, and
@@ -104,6 +136,15 @@ impl World<'_> {
                     checkpoints.find(|it| it.ledger.id().0 == group.0).map(|it| it.applied.clone())
                 };
                 contents.write(folder.extension(stored.log.clone(), checkpoint_of, pieces));
+            }
+            Step::Replay { replay, .. } => {
+                let Stored { log, mut checkpoints, .. } = self.machine(node).disk.contents.load();
+                for stored in log.groups {
+                    begin(self, Stage::Seal)?;
+                    let id = PartitionId(stored.group.0);
+                    let checkpoint = checkpoints.extract_if(.., |it| it.ledger.id() == id).next();
+                    self.replay_sealed(node, &folder, *replay, (stored, checkpoint));
+                }
             }
             Step::Deliver { .. } | Step::CheckDelivery { .. } => {
                 unreachable!("it is given no standby")

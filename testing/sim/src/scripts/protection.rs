@@ -18,11 +18,13 @@ use crate::failure::check;
 use crate::faults::BadDisk;
 use crate::invariants::group;
 use crate::nodes::*;
+use crate::recovery::{Attempt, Failed, Stage};
 use crate::world::World;
 
 scripts![
     holder_is_lost_while_the_witness_is_full,
     lone_site_fills_its_witness_and_is_destroyed,
+    recovery_that_is_killed_as_it_replays_the_witnesss_entries_loses_nothing,
     lone_site_answers_reads_until_the_witness_is_wholly_full,
     full_witness_that_restarts_makes_room_as_the_heir_follows,
     other_sites_return_ends_the_wait_for_a_witness_whose_disk_is_full,
@@ -99,6 +101,27 @@ fn lone_site_fills_its_witness_and_is_destroyed(world: &mut World) {
     world.kill(A);
     let plan = recover_every_commit(world, A);
     check!(plan.risk.is_none(), "the recovery warns of {:?}", plan.risk);
+}
+
+/// The survivors must not keep all the entries in their logs. The command is killed at any point of that work, and one
+/// of them is then lost too.
+fn recovery_that_is_killed_as_it_replays_the_witnesss_entries_loses_nothing(world: &mut World) {
+    keep_long_logs(world);
+    lose_site_b(world);
+    let lacked = world.disk(A1).last_index(group(P0));
+    world.setup.request_gap = ms(5);
+    world.reach("the witness has many pieces", |world| world.protection().bytes > 3 * SPACE);
+    world.setup.request_gap = ms(30);
+    world.kill(A);
+    for killed_at in [(Stage::Seal, world.rng.within(4..12)), (Stage::Adopt, 0)] {
+        let attempt = Attempt { lost: A, killed_at: Some(killed_at), ..Attempt::default() };
+        let answer = world.attempt_recovery(attempt);
+        world.require(&format!("the command is killed: {answer:?}"), answer == Err(Failed::Killed));
+    }
+    let has_replayed = |node| world.disk(node).checkpoint_index(group(P0)) > lacked;
+    check!([B1, B2, B3].into_iter().any(has_replayed), "no survivor has a later checkpoint");
+    let another = world.rng.pick(&[B1, B2, B3]);
+    recover_every_commit(world, A | another);
 }
 
 fn lone_site_answers_reads_until_the_witness_is_wholly_full(world: &mut World) {

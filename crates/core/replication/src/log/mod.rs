@@ -179,6 +179,19 @@ impl Log {
         samples
     }
 
+    /// What a checkpoint at `index` stores of this log. It must not be below the applied index.
+    pub fn applied_at(&self, index: u64) -> Applied {
+        let entry = self.entry_id(index).expect("only what is applied is compacted");
+        Applied {
+            index,
+            term: entry.position.term,
+            hash: entry.hash,
+            log_config: self.config_at(index),
+            history: self.history_at(index),
+            samples: self.samples_at(index),
+        }
+    }
+
     pub fn history_at(&self, index: u64) -> History {
         self.history.through(index, &self.samples.pinned())
     }

@@ -148,6 +148,7 @@ fn announce(step: &Step, names: &[String]) {
         Step::Seal { .. } => "stopping and sealing",
         Step::ReadSealed(_) => "reading the lone site's entries on",
         Step::Extend { .. } => "adding them to the logs of",
+        Step::Replay { .. } => "executing them on",
         Step::Adopt { .. } => "writing the new ledger ID to",
         Step::Store(_) => "storing the plan on",
         Step::Convert(_) => "converting",

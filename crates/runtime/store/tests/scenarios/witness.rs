@@ -202,19 +202,3 @@ fn a_file_that_is_deleted_under_the_running_witness_counts_as_lost() {
     fs::remove_file(&written(&machine)[2]).unwrap();
     assert!((1..6_000).contains(&reach(&machine, 0, 0)));
 }
-
-mod known_issues {
-    use super::*;
-
-    /// A recovery appends all the witness's entries to a survivor's log, and there may be more than it has memory for.
-    #[test]
-    #[ignore = "writes 300 MB"]
-    #[should_panic(expected = "the start has loaded")]
-    fn a_start_does_not_hold_a_long_log_in_memory() {
-        let mut machine = Machine::founder(&[]);
-        (2..300_000).step_by(1_000).for_each(|at| machine.log([entries(0, at..at + 1_000, 1)]));
-        let stored = machine.restart().log;
-        let loaded: usize = stored.groups[0].entries.iter().map(|entry| entry.data.len()).sum();
-        assert!(loaded < 256 << 20, "the start has loaded {loaded} bytes");
-    }
-}
