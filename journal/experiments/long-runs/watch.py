@@ -52,8 +52,8 @@ def made(load: Load) -> int:
 
 
 def main(kind: str, count: int, minutes: int = 0) -> None:
-    flags = {"banks": 12, "direct": True, "feeds": False, "hold": 60, "tick": 20, "seconds": 10_000}
-    flags |= {"rate": 1_000_000, "backlog": 8000, "total": count}
+    flags: dict[str, int | str] = {"banks": 12, "direct": True, "feeds": False, "hold": 60, "tick": 20}
+    flags |= {"seconds": 10_000, "rate": 1_000_000, "backlog": 8000, "total": count}
     # Each partition keeps 512 MiB of log for an absent peer. With two, a slow run reaches that bound.
     with Lab(accounts(12), "--partitions", 2 if kind == "cut" else 6) as lab:
         if kind == "cut":
