@@ -94,10 +94,12 @@ fn a_few_bits_of_memory_for_each_old_id_spare_most_new_ones_a_read() {
     let dir = TempDir::new().unwrap();
     let (runs, ids) = old_run(&dir);
     // The memory shrinks, and then grows again.
-    for (bits, percent_min) in [(8, 95), (4, 75), (1, 20), (0, 0), (2, 55), (7, 90), (17, 99)] {
+    for (bits, percent_min) in [(8, 95), (4, 80), (1, 20), (0, 0), (2, 55), (7, 90), (17, 99)] {
+        // A filter is rounded up to whole pages.
+        let bytes_max = (ids + 4_096) * bits / 8;
         for _ in 0..3 {
-            runs.merge(0, ALL_LOCAL, ids * bits / 8).unwrap();
-            assert!(runs.filter_bytes() <= ids * bits / 8);
+            runs.merge(0, ALL_LOCAL, bytes_max).unwrap();
+            assert!(runs.filter_bytes() <= bytes_max);
             expect_exactly(&runs, ids);
         }
         let spared = (0..10_000).filter(|number| runs.rules_out(key(u128::MAX - number))).count();
