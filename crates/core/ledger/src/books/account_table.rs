@@ -524,8 +524,13 @@ impl AccountTable {
     /// Finds many accounts, several times faster than one by one, and leaves their rows in the CPU's
     /// cache.
     pub fn find_all(&self, ids: impl Iterator<Item = AccountId>) -> Vec<Option<RowNumber>> {
-        let mut numbers = Vec::with_capacity(ids.size_hint().1.unwrap_or(LOOKUPS_TOGETHER));
-        self.prefetch_in_groups(ids, |id, guess| numbers.push(self.confirm(guess, id)));
+        let (mut numbers, most) = (Vec::new(), ids.size_hint().1.unwrap_or(LOOKUPS_TOGETHER));
+        self.prefetch_in_groups(ids, |id, guess| {
+            if numbers.is_empty() {
+                numbers.reserve(most);
+            }
+            numbers.push(self.confirm(guess, id))
+        });
         numbers
     }
 

@@ -5,8 +5,13 @@
 
 use model::MemberId;
 use prefetch_index::prefetch_index;
+use smallvec::SmallVec;
 
 use crate::positions::by_member::ByMember;
+
+/// A list that is usually short enough to lie on the stack, which is always in the cache.
+pub(crate) type Few<T> = SmallVec<[T; FEW]>;
+pub(crate) const FEW: usize = 128;
 
 const LINE: usize = 64;
 /// The processor notices a longer series of writes, and fetches the rest by itself.

@@ -62,6 +62,10 @@ impl FinishedEpoch {
         ReceiptPacking(Arc::downgrade(self))
     }
 
+    pub fn prefetch_for_dropping(&self) {
+        self.received.prefetch_counts();
+    }
+
     pub fn is_packed(&self) -> bool {
         self.packed.get().is_some()
     }

@@ -8,10 +8,11 @@
 use std::collections::VecDeque;
 
 use model::{PartitionId, Rules, Timestamp};
-use smallvec::SmallVec;
 
+use crate::books::cache::{prefetch, prefetch_address};
 use crate::epoch::Phase;
 use crate::messages::consumed::Consumed;
+use crate::messages::lists::ByPartition;
 use crate::messages::shared::SharedBody;
 use crate::messages::{Body, Requests, Times, Verdicts, Votes};
 use crate::{Divergence, Epoch, PassMessage, Step};
@@ -58,6 +59,16 @@ impl Received {
         parts.map(|part| part.expect("a body is stored under its phase")).collect()
     }
 
+    /// Fetches the messages of this phase, which other partitions have written a while ago.
+    pub fn prefetch(&self, phase: Phase) {
+        self.in_phase(phase).iter().for_each(prefetch_body);
+    }
+
+    /// Fetches what dropping these messages will change.
+    pub fn prefetch_counts(&self) {
+        self.bodies.iter().filter_map(SharedBody::address_of_count).for_each(prefetch_address);
+    }
+
     /// The messages that belong in the receipt of partition `me`, which can compute its own again.
     pub fn foreign(&self, me: PartitionId) -> impl Iterator<Item = (PartitionId, &SharedBody)> {
         let of_phase = |phase| (0..).map(PartitionId).zip(self.in_phase(phase));
@@ -81,8 +92,13 @@ impl Received {
     }
 }
 
+fn prefetch_body(body: &SharedBody) {
+    body.address_of_count().into_iter().for_each(prefetch_address);
+    prefetch::<Body>(body);
+}
+
 /// One message from each partition.
-type BySender<'a, T> = SmallVec<[&'a T; 16]>;
+type BySender<'a, T> = ByPartition<&'a T>;
 
 #[derive(Debug)]
 pub(crate) struct Inbox {
@@ -162,7 +178,7 @@ pub(crate) struct Outbox {
     /// The step of the first element of `steps`.
     first: Step,
     /// For each step, the message to each partition.
-    steps: VecDeque<Vec<PassMessage>>,
+    steps: VecDeque<ByPartition<PassMessage>>,
 }
 
 impl Outbox {
@@ -175,7 +191,7 @@ impl Outbox {
         Step(self.first.0 + self.steps.len() as u64)
     }
 
-    pub fn push(&mut self, messages: Vec<PassMessage>) {
+    pub fn push(&mut self, messages: ByPartition<PassMessage>) {
         self.steps.push_back(messages);
     }
 
@@ -208,6 +224,10 @@ impl Outbox {
     }
 
     pub fn forget_through(&mut self, epoch: Epoch) {
+        // These messages have long left the cache, and freeing them reads them.
+        let count = Step::of(epoch.next(), Phase::Requests).0.saturating_sub(self.first.0);
+        let soonest = self.steps.iter().take(count.min(12) as usize).flatten();
+        soonest.for_each(|message| prefetch_body(&message.body));
         while self.first.epoch() <= epoch && self.steps.pop_front().is_some() {
             self.first = self.first.next();
         }
@@ -225,6 +245,6 @@ impl Inbox {
 #[cfg(test)]
 impl Outbox {
     pub fn replace_last(&mut self, message: PassMessage) {
-        *self.steps.back_mut().expect("a message has been sent") = vec![message];
+        *self.steps.back_mut().expect("a message has been sent") = [message].into_iter().collect();
     }
 }

@@ -33,6 +33,7 @@ use crate::executor::mailboxes::{Inbox, Outbox};
 use crate::executor::sealed_entry::SealedEntry;
 use crate::messages::Part;
 use crate::messages::consumed::Consumed;
+use crate::messages::lists::ByPartition;
 use crate::messages::receipt::EpochChecksums;
 use crate::messages::shared::SharedBody;
 use crate::passes::pool::Resolution;
@@ -192,6 +193,10 @@ impl Executor {
         self.logged = entry.epoch;
         // After a start from a checkpoint, the first entries hold receipts from before it.
         let known = self.receipted;
+        self.unreceipted
+            .iter()
+            .take(entry.receipts.len())
+            .for_each(|it| it.prefetch_for_dropping());
         for receipt in entry.receipts.iter().filter(|receipt| receipt.epoch > known) {
             if receipt.epoch != self.receipted.next() {
                 return Err(Divergence::Log(receipt.epoch));
@@ -305,6 +310,7 @@ impl Executor {
             let Some(received) = self.inbox.complete(Phase::Requests) else {
                 return Ok(Advance::Blocked);
             };
+            received.prefetch(Phase::Requests);
             let finished = self.partition.epoch();
             for (_, loss) in self.losses.extract_if(.., |it| it.0 == finished) {
                 self.partition.begin_after_loss(loss);
@@ -324,6 +330,7 @@ impl Executor {
             let Some(received) = self.inbox.complete(Phase::Votes) else {
                 return Ok(Advance::Blocked);
             };
+            received.prefetch(Phase::Votes);
             let (first_event, books) = (events.len(), &mut self.partition.books);
             // The audit log learns the outcomes of an operator's requests from their answers.
             let is_audited = !books.mandates.by_origin.is_empty();
@@ -351,7 +358,7 @@ impl Executor {
         Ok(())
     }
 
-    fn send(&mut self, parts: Vec<impl Part>) {
+    fn send(&mut self, parts: ByPartition<impl Part>) {
         let (me, step) = (self.partition.id(), self.sent());
         let entry = &self.running.back().expect("only a running epoch sends").sealed.entry;
         let time = if step.phase() == Phase::Requests { entry.time } else { Timestamp::default() };
@@ -360,7 +367,7 @@ impl Executor {
             PassMessage { body, time }
         };
         let bodies = SharedBody::of_all(parts);
-        let messages: Vec<_> = (0..).map(PartitionId).zip(bodies).map(seal).collect();
+        let messages: ByPartition<_> = (0..).map(PartitionId).zip(bodies).map(seal).collect();
         self.inbox.receive(me, step, messages[me.index()].clone());
         self.outbox.push(messages);
     }
@@ -376,6 +383,7 @@ impl Executor {
 
     fn finish_epoch(&mut self, events: &mut Vec<Event>) -> Result<Advance, Divergence> {
         let Some(received) = self.inbox.take() else { return Ok(Advance::Blocked) };
+        Phase::ALL.into_iter().for_each(|phase| received.prefetch(phase));
         let RunningEpoch { sealed, credit_rows, .. } =
             self.running.pop_front().expect("an epoch runs");
         let (epoch, partition, votes) = (sealed.entry.epoch, &mut self.partition, received.votes());

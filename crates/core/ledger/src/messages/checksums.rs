@@ -74,10 +74,11 @@ mod tests {
                 .map(|transfer| Debit { transfer, credits_before: 1 })
                 .collect(),
         };
-        let (keys, legs) = (vec![true, false], vec![CreditVote::Accept, CreditVote::Postpone]);
+        let (keys, legs) =
+            (vec![true, false].into(), vec![CreditVote::Accept, CreditVote::Postpone].into());
         let steps = Some(StepVotes { keys, legs, ..StepVotes::default() });
         let votes = Votes { ids: vec![true], steps, ..Votes::default() };
-        let (keys, expired) = (vec![Some(StepOutcome::Held), None], requests().take(1));
+        let (keys, expired) = (vec![Some(StepOutcome::Held), None].into(), requests().take(1));
         let expired = expired.map(|request| request.step.payment).collect();
         let steps = Some(StepVerdicts { keys, expired, ..StepVerdicts::default() });
         let verdicts = Verdicts { ids: vec![Some(Outcome::Settled)], steps, ..Verdicts::default() };

@@ -9,7 +9,7 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `steps`, `caps`, `admin` | What the messages carry for payments, for caps, and for admin operations |
-//! | `shared` | How replicas on one node share a message |
+//! | `shared`, `lists` | How replicas on one node share a message, and how it gets by with few allocations |
 //! | `checksums` | What shows that a message has changed |
 //! | `receipt` | How a replica replays its log alone, and how a wrong result is caught |
 //! | `consumed`, `codec`, `compression` | How a receipt packs its messages |
@@ -20,6 +20,7 @@ mod checksums;
 pub(crate) mod codec;
 mod compression;
 pub(crate) mod consumed;
+pub(crate) mod lists;
 pub(crate) mod receipt;
 pub(crate) mod shared;
 pub(crate) mod steps;

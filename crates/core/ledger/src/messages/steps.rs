@@ -5,6 +5,7 @@ use model::{Leg, MemberId, MemberSums, Payment, PaymentStep, StepOutcome};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::CreditVote;
+use crate::messages::lists::ShortList;
 use crate::{OwnChange, OwnOpening, StepRequest};
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -34,16 +35,18 @@ impl LegRequest {
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct StepVotes {
     /// Whether each key is new, and its step has a sound basis.
-    pub keys: Vec<bool>,
-    pub legs: Vec<CreditVote>,
+    pub keys: ShortList<[bool; 24]>,
+    pub legs: ShortList<[CreditVote; 16]>,
     pub positions: Vec<MemberSums>,
     pub openings: Vec<OwnChange>,
 }
 
 impl StepVotes {
     pub fn with_room_for(asked: &StepRequests) -> Self {
-        let (keys, legs) =
-            (Vec::with_capacity(asked.keys.len()), Vec::with_capacity(asked.legs.len()));
+        let (keys, legs) = (
+            ShortList::with_capacity(asked.keys.len()),
+            ShortList::with_capacity(asked.legs.len()),
+        );
         Self { keys, legs, ..Self::default() }
     }
 }
@@ -51,8 +54,8 @@ impl StepVotes {
 /// An outcome is `None` if the request stays undecided.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct StepVerdicts {
-    pub keys: Vec<Option<StepOutcome>>,
-    pub legs: Vec<Option<StepOutcome>>,
+    pub keys: ShortList<[Option<StepOutcome>; 32]>,
+    pub legs: ShortList<[Option<StepOutcome>; 32]>,
     /// The holds that have expired, if the receiver is their home or has an account that they concern.
     pub expired: Vec<Payment>,
     /// Whether each account must be opened.

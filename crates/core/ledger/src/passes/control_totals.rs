@@ -10,6 +10,7 @@ use model::{Change, Decision, Outcome, StepOutcome};
 
 use crate::books::dedup_window::Remembered;
 use crate::books::payments::check_value_of_step;
+use crate::messages::lists::ByPartition;
 use crate::messages::{Requests, Verdicts};
 use crate::passes::ordered::credited_by;
 use crate::passes::routes::{Route, Routes, StepRoute};
@@ -43,7 +44,7 @@ impl Books {
         verdicts: &[&Verdicts],
         events: &[Event],
     ) -> Result<(), Divergence> {
-        let mut unread: Vec<_> = verdicts.iter().copied().map(Unread::of).collect();
+        let mut unread: ByPartition<_> = verdicts.iter().copied().map(Unread::of).collect();
         let (mut routes, mut of_steps) = (routes.transfers.iter(), routes.steps.iter());
         let mut total = events.iter().map(check_value_of_answer).fold(0, u64::wrapping_add);
         for request in entry.commands.iter().filter_map(|it| it.payment()) {

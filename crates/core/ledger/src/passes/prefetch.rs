@@ -7,10 +7,9 @@
 //! Invariant: no outcome depends on what is prefetched.
 
 use model::{PaymentStep, StepAction, StepKey};
-use smallvec::SmallVec;
 
 use crate::books::account_table::RowNumber;
-use crate::books::cache::prefetch;
+use crate::books::cache::{FEW, Few, prefetch};
 use crate::messages::Requests;
 use crate::passes::transfers::CreditRows;
 use crate::{Books, Command, Entry, StepRequest};
@@ -168,7 +167,3 @@ impl Books {
         busy.iter().for_each(|&account| state.skip_links.prefetch_runs(account));
     }
 }
-
-/// A list that is usually short enough to lie on the stack, which is always in the cache.
-type Few<T> = SmallVec<[T; FEW]>;
-const FEW: usize = 128;

@@ -5,6 +5,7 @@
 use model::{LinkedLegs, PartitionId, Payment, Placement, Transfer};
 
 use crate::books::cache::list_to_fill;
+use crate::messages::lists::{ByPartition, ShortList};
 use crate::messages::receipt::ReceiptChecksums;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
 use crate::messages::{Debit, DebitTerms, Requests, Verdicts};
@@ -17,7 +18,7 @@ pub(crate) struct Routes {
     pub transfers: Vec<Route>,
     pub steps: Vec<StepRoute>,
     /// For each partition. A list that has this room never moves.
-    counts: Vec<Counts>,
+    counts: ByPartition<Counts>,
 }
 
 /// The partitions other than its log's that a transfer involves. They need not differ.
@@ -69,7 +70,7 @@ impl Routes {
         let step_count = entry.commands.iter().filter_map(Command::step).count();
         let mut transfers = Vec::with_capacity(entry.commands.len() - step_count);
         let mut steps = Vec::with_capacity(step_count);
-        let mut counts = vec![Counts::default(); placement.all().count()];
+        let mut counts = ByPartition::from_elem(Counts::default(), placement.all().count());
         for command in &entry.commands {
             match command.payment() {
                 Some(PaymentRequest::Plain(Request { transfer, .. })) => {
@@ -97,7 +98,7 @@ impl Routes {
         self.steps.iter().any(|route| route.debit.is_some())
     }
 
-    fn empty_requests(&self) -> Vec<Requests> {
+    fn empty_requests(&self) -> ByPartition<Requests> {
         let empty = |&Counts { ids, credits, keys, legs }| Requests {
             ids: list_to_fill(ids),
             credits: list_to_fill(credits),
@@ -110,12 +111,12 @@ impl Routes {
         self.counts.iter().map(empty).collect()
     }
 
-    pub fn empty_verdicts(&self) -> Vec<Verdicts> {
+    pub fn empty_verdicts(&self) -> ByPartition<Verdicts> {
         let empty = |&Counts { ids, credits, keys, legs }| Verdicts {
             ids: Vec::with_capacity(ids),
             credits: Vec::with_capacity(credits),
             steps: (keys + legs > 0).then(|| {
-                let (keys, legs) = (Vec::with_capacity(keys), Vec::with_capacity(legs));
+                let (keys, legs) = (ShortList::with_capacity(keys), ShortList::with_capacity(legs));
                 StepVerdicts { keys, legs, ..StepVerdicts::default() }
             }),
             ..Verdicts::default()
@@ -124,7 +125,7 @@ impl Routes {
     }
 }
 
-pub(crate) fn split(entry: &Entry, placement: &Placement) -> (Vec<Requests>, Routes) {
+pub(crate) fn split(entry: &Entry, placement: &Placement) -> (ByPartition<Requests>, Routes) {
     let routes = Routes::of(entry, placement);
     let mut messages = routes.empty_requests();
     let (mut of_transfers, mut of_steps) = (routes.transfers.iter(), routes.steps.iter());

@@ -27,14 +27,16 @@
 use std::collections::BTreeSet;
 
 use model::{
-    Account, AccountId, DeclineReason, Notice, Outcome, PausedSide, Payment, PaymentKind,
+    Account, AccountId, Amount, DeclineReason, Notice, Outcome, PausedSide, Payment, PaymentKind,
     PaymentStep, Rules, StepAction, StepDecision, StepOutcome,
 };
 
 use crate::books::account_table::RowNumber;
 use crate::books::booking::{PostingSource, book};
+use crate::books::cache::Few;
 use crate::books::expiries::HoldKey;
 use crate::books::payments::check_value_of_step;
+use crate::messages::lists::ByPartition;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
 use crate::messages::{CreditVote, Credits, Quote, Requests, Verdicts, Votes};
 use crate::passes::caps::Bidder;
@@ -97,14 +99,19 @@ impl Books {
             && self.has_sound_basis(request)
     }
 
-    /// Votes on each leg as if no other step credited its account. Returns the room that they claim.
+    /// Votes on each leg as if no other step credited its account. Returns the claims to room that may be
+    /// contested, and the sum of all claims. An account that has room for every credit of the epoch has no contest.
     pub(crate) fn vote_on_legs(
         &self,
         requests: &[&Requests],
         rows: &[Option<RowNumber>],
         votes: &mut [Votes],
-    ) -> Result<Vec<Claim>, Divergence> {
-        let (mut claims, mut rows) = (Vec::with_capacity(rows.len()), rows.iter().copied());
+    ) -> Result<(Vec<Claim>, i128), Divergence> {
+        let plain = requests.iter().flat_map(|it| &it.credits).map(|it| it.amount);
+        let legs = requests.iter().flat_map(|it| &it.steps).flat_map(|it| &it.legs);
+        let amounts = plain.chain(legs.filter_map(|it| Some(it.leg()?.amount)));
+        let most: i128 = if rows.is_empty() { 0 } else { amounts.map(Amount::wide).sum() };
+        let (mut claims, mut claimed, mut rows) = (Vec::new(), 0, rows.iter().copied());
         for (sender, (requests, votes)) in requests.iter().zip(votes).enumerate() {
             for (place, request) in requests.steps.iter().flat_map(|it| &it.legs).enumerate() {
                 let PaymentStep { payment: Payment { id, legs, .. }, action } = &request.step;
@@ -145,11 +152,14 @@ impl Books {
                 {
                     let (account, amount, total) = (leg.credit, leg.amount, legs.total());
                     let claimant = Claimant::Leg(place);
-                    claims.push(Claim { account, total, sender, claimant, amount, room });
+                    claimed += amount.wide();
+                    if room < most {
+                        claims.push(Claim { account, total, sender, claimant, amount, room });
+                    }
                 }
             }
         }
-        Ok(claims)
+        Ok((claims, claimed))
     }
 
     /// The payee's block of any leg's account stops a post, but only the first leg's partition knows
@@ -172,7 +182,7 @@ impl Books {
 
 // The second pass.
 impl Books {
-    /// Carries out the entry's expiries, and then its posts and voids. Returns all its steps, for
+    /// Carries out the entry's expiries, and then its posts and voids. Adds all its steps to `ballots`, for
     /// [`Self::decide_step`].
     pub(crate) fn end_holds<'a>(
         &mut self,
@@ -180,14 +190,15 @@ impl Books {
         (routes, payers): (&'a [StepRoute], &[Option<RowNumber>]),
         votes: &[&Votes],
         verdicts: &mut [Verdicts],
-    ) -> Result<Vec<Ballot<'a>>, Divergence> {
-        let (mut ballots, mut counted) = (Vec::with_capacity(routes.len()), Vec::new());
+        ballots: &mut Few<Ballot<'a>>,
+    ) -> Result<(), Divergence> {
+        let mut counted = ByPartition::from_elem((0, 0), votes.len());
+        ballots.reserve(routes.len());
         let mut found = routes.iter().zip(payers.iter().copied());
         // If the ledger's time has got ahead of the clocks, a hold still lasts until they reach its end.
         let due = if self.rules() >= Rules::V5 { entry.time.min(self.time()) } else { self.time() };
         for command in &entry.commands {
             if let Some(request) = command.step() {
-                counted.resize(votes.len(), (0, 0));
                 let found = found.next().expect("each step has a route and has been looked up");
                 let ballot = self.count(request, found, votes, &mut counted);
                 let ballot = ballot.ok_or(Divergence::Message)?;
@@ -207,7 +218,7 @@ impl Books {
         for ballot in ballots.iter_mut().filter(|it| it.is_new && it.request.step.ends_a_hold()) {
             ballot.ending = self.post_or_void(ballot, verdicts)?;
         }
-        Ok(ballots)
+        Ok(())
     }
 
     /// Gathers the votes on the next step. `counted` says how many of each partition's votes on keys
@@ -443,7 +454,7 @@ impl Books {
         {
             return Err(Divergence::Message);
         }
-        for (request, &outcome) in requests.keys.iter().zip(&verdicts.keys) {
+        for (request, &outcome) in requests.keys.iter().zip(verdicts.keys.iter()) {
             match outcome {
                 // Its record might not fit in a frame.
                 Some(_) if !request.step.is_well_formed() => return Err(Divergence::Message),

@@ -23,6 +23,8 @@ use model::{
 
 use crate::books::account_table::RowNumber;
 use crate::books::booking::{PostingSource, book};
+use crate::books::cache::Few;
+use crate::messages::lists::ByPartition;
 use crate::messages::steps::StepVotes;
 use crate::messages::{CreditVote, Quote, Requests, Verdicts, Votes};
 use crate::passes::caps::{Bidder, Bidding};
@@ -74,12 +76,12 @@ impl Books {
         entry: &Entry,
         requests: &[&Requests],
         credit_rows: &CreditRows,
-    ) -> Result<Vec<Votes>, Divergence> {
+    ) -> Result<ByPartition<Votes>, Divergence> {
         let empty = |asked: &&Requests| Votes {
             steps: asked.steps.as_ref().map(StepVotes::with_room_for),
             ..Votes::default()
         };
-        let mut votes: Vec<_> = requests.iter().map(empty).collect();
+        let mut votes: ByPartition<_> = requests.iter().map(empty).collect();
         self.vote_on_ids(requests, &mut votes);
         let claims_of_legs = self.vote_on_legs(requests, &credit_rows.legs, &mut votes)?;
         self.vote_on_credits(requests, &credit_rows.transfers, claims_of_legs, &mut votes);
@@ -139,12 +141,11 @@ impl Books {
         &self,
         requests: &[&Requests],
         rows: &[Option<RowNumber>],
-        claims_of_legs: Vec<Claim>,
+        (claims_of_legs, claimed_by_legs): (Vec<Claim>, i128),
         votes: &mut [Votes],
     ) {
         let amounts = requests.iter().flat_map(|it| &it.credits).map(|it| it.amount);
-        let total: i128 =
-            amounts.chain(claims_of_legs.iter().map(|it| it.amount)).map(Amount::wide).sum();
+        let total = claimed_by_legs + amounts.map(Amount::wide).sum::<i128>();
         let (mut rows, mut contested) = (rows.iter().copied(), claims_of_legs);
         contested.retain(|claim| claim.room < total);
         for (sender, requests) in requests.iter().enumerate() {
@@ -206,13 +207,14 @@ impl Books {
         routes: &Routes,
         votes: &[&Votes],
         events: &mut Vec<Event>,
-    ) -> Result<Vec<Verdicts>, Divergence> {
+    ) -> Result<ByPartition<Verdicts>, Divergence> {
         let mut verdicts = routes.empty_verdicts();
         self.begin_operators_steps(entry, votes, events);
         let first_event = events.len();
         let payers = self.find_payers(entry);
-        let mut steps =
-            self.end_holds(entry, (&routes.steps, &payers), votes, &mut verdicts)?.into_iter();
+        let mut ballots = Few::new();
+        self.end_holds(entry, (&routes.steps, &payers), votes, &mut verdicts, &mut ballots)?;
+        let mut steps = ballots.drain(..);
         let mut rows = self.find_debits(entry).into_iter();
         let keeps_places = routes.has_ordered_steps()
             || !routes.steps.is_empty()
