@@ -69,7 +69,7 @@ impl Node {
         std::array::from_fn(|phase| {
             for (executor, payload) in self.executors.iter_mut().zip(payloads) {
                 match phase {
-                    0 => executor.commit(Entry::unpack(payload).unwrap()).unwrap(),
+                    0 => commit(executor, payload),
                     _ => assert_ne!(executor.advance(&mut self.events).unwrap(), Advance::Blocked),
                 }
                 if phase == 4 && is_tick {
@@ -116,6 +116,14 @@ impl Node {
     fn archive_end(&self, partition: PartitionId) -> ArchiveOffset {
         self.executors[partition.index()].partition().archive_end()
     }
+}
+
+fn commit(executor: &mut Executor, payload: &[u8]) {
+    #[cfg(feature = "spare-steps")]
+    let entry = Entry::unpack_into(payload, executor.spare_steps());
+    #[cfg(not(feature = "spare-steps"))]
+    let entry = Entry::unpack(payload);
+    executor.commit(entry.unwrap()).unwrap();
 }
 
 /// Callgrind collects within this function.

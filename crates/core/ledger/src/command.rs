@@ -1,6 +1,8 @@
 //! A partition's inputs and outputs: the entries of its log, and the events that it gives to the
 //! node.
 
+use std::fmt;
+
 use model::encoding::{Decoder, encode};
 use model::{
     AdminOp, Approval, ArchiveOffset, Attribution, Confirmation, CutTag, Decision, KeyedStep,
@@ -10,6 +12,7 @@ use model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::cache::prefetch;
 use crate::request::rows::Rows;
 use crate::{
     CallRef, Epoch, OwnBlock, OwnChange, OwnOpening, Receipt, RecentOutcome, Request, StepRequest,
@@ -63,7 +66,12 @@ impl Entry {
     }
 
     pub fn unpack(bytes: &[u8]) -> Result<Self, UnknownFormat> {
-        Self::unpack_after(0, 0, bytes).map(|(_, entry)| entry)
+        Self::unpack_into(bytes, &mut SpareSteps::default())
+    }
+
+    /// The same, but it puts its steps into the spare boxes for as long as there are any.
+    pub fn unpack_into(bytes: &[u8], spare: &mut SpareSteps) -> Result<Self, UnknownFormat> {
+        Self::read(0, 0, bytes, spare).map(|(_, entry)| entry)
     }
 
     /// The reverse of [`Self::pack_after`], given how many bytes the pieces have. It returns those unread.
@@ -72,11 +80,20 @@ impl Entry {
         packed_bytes: usize,
         bytes: &[u8],
     ) -> Result<(&[u8], Self), UnknownFormat> {
+        Self::read(len, packed_bytes, bytes, &mut SpareSteps::default())
+    }
+
+    fn read<'a>(
+        len: usize,
+        packed_bytes: usize,
+        bytes: &'a [u8],
+        spare: &mut SpareSteps,
+    ) -> Result<(&'a [u8], Self), UnknownFormat> {
         let mut decoder = Decoder(bytes);
         let (epoch, time) = decoder.take()?;
         let mut read = || {
             let own = decoder.list_len()?.checked_sub(len)?;
-            Some((decoder.bytes(packed_bytes)?, unpack_commands(own, &mut decoder)?))
+            Some((decoder.bytes(packed_bytes)?, unpack_commands(own, &mut decoder, spare)?))
         };
         let (pieces, commands) =
             read().ok_or_else(|| UnknownFormat("an entry's command".into()))?;
@@ -92,7 +109,8 @@ impl Command {
 
     pub fn unpack_all(len: usize, bytes: &[u8]) -> Option<Vec<Self>> {
         let mut decoder = Decoder(bytes);
-        let commands = (len <= bytes.len()).then(|| unpack_commands(len, &mut decoder))?;
+        let commands = (len <= bytes.len())
+            .then(|| unpack_commands(len, &mut decoder, &mut SpareSteps::default()))?;
         commands.filter(|_| decoder.0.is_empty())
     }
 }
@@ -120,7 +138,11 @@ fn pack_commands(commands: &[Command], mut follows_others: bool, bytes: &mut Vec
     }
 }
 
-fn unpack_commands(len: usize, decoder: &mut Decoder) -> Option<Vec<Command>> {
+fn unpack_commands(
+    len: usize,
+    decoder: &mut Decoder,
+    spare: &mut SpareSteps,
+) -> Option<Vec<Command>> {
     let (mut commands, mut rows) = (Vec::with_capacity(len), Rows::default());
     for _ in 0..len {
         let other = match decoder.word(1)? as u8 {
@@ -131,7 +153,7 @@ fn unpack_commands(len: usize, decoder: &mut Decoder) -> Option<Vec<Command>> {
                 continue;
             }
             OTHER_COMMAND if decoder.skip(STEP) => {
-                Command::Step(StepRequest::read(decoder)?.into())
+                Command::Step(spare.boxed(StepRequest::read(decoder)?))
             }
             OTHER_COMMAND => decoder.take().ok()?,
             kind => {
@@ -144,6 +166,44 @@ fn unpack_commands(len: usize, decoder: &mut Decoder) -> Option<Vec<Command>> {
         commands.push(other);
     }
     Some(commands)
+}
+
+/// The boxes of steps that have been executed, for the steps of later entries.
+///
+/// The allocator would have to follow its list of free blocks through memory that has left the cache, and would wait
+/// at each of them. Here the next boxes are known, and can be fetched ahead.
+#[derive(Default)]
+#[expect(clippy::vec_box, reason = "the boxes are what it keeps")]
+pub struct SpareSteps(Vec<Box<StepRequest>>);
+
+impl SpareSteps {
+    /// That is more than an entry has at any rate that the ledger can keep up.
+    const LEN_MAX: usize = 512;
+    const FETCHED_AHEAD: usize = 3;
+
+    pub(crate) fn keep(&mut self, command: Command) {
+        if let Command::Step(step) = command
+            && self.0.len() < Self::LEN_MAX
+        {
+            self.0.push(step);
+        }
+    }
+
+    #[inline]
+    fn boxed(&mut self, step: StepRequest) -> Box<StepRequest> {
+        let Some(mut spare) = self.0.pop() else { return step.into() };
+        if let Some(later) = self.0.iter().rev().nth(Self::FETCHED_AHEAD) {
+            prefetch::<StepRequest>(later);
+        }
+        *spare = step;
+        spare
+    }
+}
+
+impl fmt::Debug for SpareSteps {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} spare steps", self.0.len())
+    }
 }
 
 /// A command may be lost, delayed or duplicated on its way into the log.

@@ -30,11 +30,13 @@
 //! | `positions` | The members' running sums |
 //! | `watermark` | How much of the archive is in object storage |
 //! | `divergence`, `epoch` | The proof of a wrong result, and the numbering of an epoch's messages |
+//! | `cache` | Fetching memory before it is needed |
 
 mod admin;
 mod answers;
 mod audience;
 mod books;
+mod cache;
 mod command;
 mod divergence;
 mod epoch;
@@ -63,7 +65,7 @@ pub use audience::Audience;
 pub use books::Books;
 pub use books::directory::{AccountsCursor, AccountsPage};
 pub use books::hold_listing::{HoldsCursor, HoldsFound, HoldsPage, HoldsRequest, HoldsScan};
-pub use command::{Command, Entry, Event, Mandate, PaymentRequest};
+pub use command::{Command, Entry, Event, Mandate, PaymentRequest, SpareSteps};
 pub use divergence::Divergence;
 pub use epoch::Step;
 pub use executor::{Advance, Executor, ReceiptPacking};

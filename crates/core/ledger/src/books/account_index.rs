@@ -16,7 +16,7 @@ use foldhash::quality::RandomState;
 use model::AccountId;
 
 use crate::books::account_table::Alarm;
-use crate::books::cache::prefetch;
+use crate::cache::prefetch;
 
 const SHARDS: usize = 256;
 const BUCKET_SLOTS: usize = 7;

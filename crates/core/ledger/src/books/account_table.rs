@@ -28,7 +28,7 @@ use model::{
 use serde::{Deserialize, Serialize};
 
 use crate::books::account_index::AccountIndex;
-use crate::books::cache::prefetch;
+use crate::cache::prefetch;
 
 pub(crate) const PAGE_ROWS: usize = 1024;
 /// How many accounts are looked up together. Their cache lines and TLB entries must all fit in the

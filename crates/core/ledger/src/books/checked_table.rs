@@ -13,8 +13,8 @@ use std::num::NonZeroU64;
 use foldhash::quality::RandomState;
 
 use crate::books::account_table::Alarm;
-use crate::books::cache::prefetch;
 use crate::books::work;
+use crate::cache::prefetch;
 
 const SHARDS: usize = 16;
 const SLOTS_MIN: usize = 8;

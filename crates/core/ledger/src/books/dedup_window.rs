@@ -23,7 +23,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::books::account_table::Alarm;
-use crate::books::cache::{prefetch, prefetch_room};
+use crate::cache::{prefetch, prefetch_room};
 use crate::{DecisionNotice, Epoch};
 
 const PAGE_LEN: usize = 256;

@@ -7,8 +7,8 @@ use std::fmt;
 
 use model::{Timestamp, TransferId};
 
-use crate::books::cache::prefetch;
 use crate::books::work;
+use crate::cache::prefetch;
 
 /// When a hold expires, and its ID.
 pub(crate) type HoldKey = (Timestamp, TransferId);

@@ -14,8 +14,8 @@ use model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::books::cache::prefetch_address;
 use crate::books::new_records::NewRecords;
+use crate::cache::prefetch_address;
 use crate::positions::by_member::ByMember;
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]

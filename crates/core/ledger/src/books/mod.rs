@@ -16,14 +16,13 @@
 //! | `totals` | The members' turnover since the last cut-off |
 //! | `mandates` | Which commands of the running epoch are an operator's |
 //! | `invariants` | What must hold between two epochs, for the simulator to test |
-//! | `cache`, `work` | Prefetching, and counting what the tables visit |
+//! | `work` | Counting what the tables visit |
 
 mod account_index;
 pub(crate) mod account_table;
 pub(crate) mod basis;
 pub(crate) mod blocking;
 pub(crate) mod booking;
-pub(crate) mod cache;
 pub(crate) mod caps;
 mod checked_table;
 pub(crate) mod declines;

@@ -8,7 +8,7 @@ use foldhash::quality::RandomState;
 use model::AccountId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::books::cache::prefetch;
+use crate::cache::prefetch;
 
 const PLACE_BITS: u32 = 24;
 const PLACE_MASK: u32 = (1 << PLACE_BITS) - 1;

@@ -16,8 +16,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 // write. This one has no weak references, so it only reads the count.
 use triomphe::Arc;
 
-use crate::books::cache::{prefetch, prefetch_address};
 use crate::books::checked_table::CheckedTable;
+use crate::cache::{prefetch, prefetch_address};
 
 const PAGE_ROWS: usize = u32::BITS as usize;
 

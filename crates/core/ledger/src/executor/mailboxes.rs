@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use model::{PartitionId, Rules, Timestamp};
 
-use crate::books::cache::{prefetch, prefetch_address};
+use crate::cache::{prefetch, prefetch_address};
 use crate::epoch::Phase;
 use crate::messages::consumed::Consumed;
 use crate::messages::lists::ByPartition;

@@ -41,7 +41,7 @@ use crate::passes::routes::{self, Routes};
 use crate::passes::transfers::CreditRows;
 use crate::{
     AfterLoss, Answers, Audience, AuditLog, Divergence, Entry, Epoch, Event, ExecutionDigest,
-    Partition, PassMessage, Receipt, Step,
+    Partition, PassMessage, Receipt, SpareSteps, Step,
 };
 
 #[derive(Debug)]
@@ -62,6 +62,7 @@ pub struct Executor {
     receipted: Epoch,
     stable: Epoch,
     audience: Audience,
+    spare_steps: SpareSteps,
     /// It is raised if a message for another node is corrupt.
     alarm: Alarm,
     #[cfg(feature = "simulation")]
@@ -105,6 +106,7 @@ impl Executor {
             receipted: epoch,
             stable: epoch,
             audience: Audience::Everybody,
+            spare_steps: SpareSteps::default(),
             alarm: Alarm::default(),
             #[cfg(feature = "simulation")]
             corrupts_next_verdict: false,
@@ -183,6 +185,11 @@ impl Executor {
     /// How many decisions it has left out since the last call.
     pub fn take_unheard(&mut self) -> usize {
         std::mem::take(&mut self.partition.books.unheard)
+    }
+
+    /// For [`Entry::unpack_into`].
+    pub fn spare_steps(&mut self) -> &mut SpareSteps {
+        &mut self.spare_steps
     }
 
     /// Takes the log's next committed entry.
@@ -339,9 +346,13 @@ impl Executor {
             sealed.check().and(received.check(me, entry.epoch, Phase::Votes))?;
             self.send(verdicts);
             // The verdicts have their checksums by now, so no moment is left in which one could change.
-            let RunningEpoch { sealed, routes, .. } = &self.running[0];
+            let RunningEpoch { sealed, routes, .. } = &mut self.running[0];
             let (verdicts, answers) = (self.outbox.latest_verdicts(), &events[first_event..]);
             self.partition.books.check_decided((&sealed.entry, routes), &verdicts, answers)?;
+            // The third pass takes the steps from its messages, unless it has this entry's bids to carry out.
+            if verdicts.iter().all(|it| it.pool.is_none()) {
+                sealed.release_steps(&mut self.spare_steps);
+            }
         }
         Ok(Advance::Sent)
     }

@@ -9,7 +9,7 @@
 use model::{PaymentStep, StepAction, StepKey};
 
 use crate::books::account_table::RowNumber;
-use crate::books::cache::{FEW, Few, prefetch};
+use crate::cache::{FEW, Few, prefetch};
 use crate::messages::Requests;
 use crate::passes::transfers::CreditRows;
 use crate::{Books, Command, Entry, StepRequest};

@@ -4,7 +4,7 @@
 
 use model::{LinkedLegs, PartitionId, Payment, Placement, Transfer};
 
-use crate::books::cache::list_to_fill;
+use crate::cache::list_to_fill;
 use crate::messages::lists::{ByPartition, ShortList};
 use crate::messages::receipt::ReceiptChecksums;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};

@@ -33,9 +33,9 @@ use model::{
 
 use crate::books::account_table::RowNumber;
 use crate::books::booking::{PostingSource, book};
-use crate::books::cache::Few;
 use crate::books::expiries::HoldKey;
 use crate::books::payments::check_value_of_step;
+use crate::cache::Few;
 use crate::messages::lists::ByPartition;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
 use crate::messages::{CreditVote, Credits, Quote, Requests, Verdicts, Votes};

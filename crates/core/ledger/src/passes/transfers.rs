@@ -23,7 +23,7 @@ use model::{
 
 use crate::books::account_table::RowNumber;
 use crate::books::booking::{PostingSource, book};
-use crate::books::cache::Few;
+use crate::cache::Few;
 use crate::messages::lists::ByPartition;
 use crate::messages::steps::StepVotes;
 use crate::messages::{CreditVote, Quote, Requests, Verdicts, Votes};

@@ -7,6 +7,7 @@ use model::MemberId;
 use serde::{Deserialize, Serialize};
 
 use crate::Map;
+use crate::cache::prefetch;
 
 /// More members than this share their hints, and are found more slowly.
 const HINTS: usize = 512;
@@ -49,6 +50,14 @@ impl<T> ByMember<T> {
     #[inline]
     pub fn guess(&self, member: MemberId) -> Option<(&MemberId, &T)> {
         self.map.get_index(self.hint(member)?)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, member: MemberId) {
+        if let Some((key, entry)) = self.guess(member) {
+            prefetch(key);
+            prefetch(entry);
+        }
     }
 
     #[inline]

@@ -3,11 +3,8 @@
 //! A miss of the cache costs as much as hundreds of instructions, and a payment has dozens. So each pass first
 //! asks for what all its requests will touch, and the misses overlap.
 
-use model::MemberId;
 use prefetch_index::prefetch_index;
 use smallvec::SmallVec;
-
-use crate::positions::by_member::ByMember;
 
 /// A list that is usually short enough to lie on the stack, which is always in the cache.
 pub(crate) type Few<T> = SmallVec<[T; FEW]>;
@@ -51,14 +48,4 @@ pub(crate) fn prefetch_address(address: usize) {
     // The library takes a place in a slice, which may lie outside it. That lets it reach any byte.
     let bytes: &[u8] = &[];
     prefetch_index(bytes, address.wrapping_sub(bytes.as_ptr().addr()));
-}
-
-impl<T> ByMember<T> {
-    #[inline]
-    pub fn prefetch(&self, member: MemberId) {
-        if let Some((key, entry)) = self.guess(member) {
-            prefetch(key);
-            prefetch(entry);
-        }
-    }
 }
