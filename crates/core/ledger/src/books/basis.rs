@@ -50,6 +50,9 @@ impl Books {
             return false;
         }
         let (key, placement) = (StepKey { number: basis.number, ..key }, &self.state.placement);
+        if self.state.payments.window.vouches_for(key, basis.digest.0) {
+            return true;
+        }
         let plain = (key.number == 0).then(|| self.recent_decision(key.id)).flatten();
         let plain = plain.map(|it| StepDecision::from(it.decision).digest(placement));
         let of_step =

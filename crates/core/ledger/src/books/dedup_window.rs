@@ -134,6 +134,38 @@ impl<T: Remembered> DedupWindow<T> {
         }
     }
 
+    /// Whether the window certainly has a decision with this key and this digest. It reads no decision, so it is
+    /// several times quicker than a lookup. It knows only of the digests that it was given since it was loaded.
+    ///
+    /// It needs no check of its own. No flipped bit makes 64 bits of a keyed hash fit, so corruption can only make it
+    /// say no, and its caller then looks the decision up.
+    #[inline]
+    pub fn vouches_for(&self, key: T::Key, digest: u64) -> bool {
+        let fits = |it: &Generation<T>| {
+            let hash = it.hasher.hash_one(key);
+            it.guess_place(hash).and_then(|place| it.digests.get(place)) == Some(&(digest ^ hash))
+        };
+        fits(&self.newer) || fits(&self.older)
+    }
+
+    /// Brings in what [`Self::vouches_for`] reads. Call it a while after [`Self::prefetch`].
+    #[inline]
+    pub fn prefetch_digest(&self, key: T::Key) {
+        let mut all = [&self.newer, &self.older].into_iter();
+        let kept = all.find_map(|it| it.digests.get(it.guess_place(it.hasher.hash_one(key))?));
+        kept.into_iter().for_each(prefetch);
+    }
+
+    /// Remembers the digest of the decision that has just been pushed.
+    #[inline]
+    pub fn note_digest(&mut self, key: T::Key, digest: u64) {
+        let Generation { decisions, digests, hasher, .. } = &mut self.newer;
+        if digests.len() < decisions.len() {
+            digests.resize(self.generation_len.max(decisions.len()), 0);
+        }
+        digests[decisions.len() - 1] = digest ^ hasher.hash_one(key);
+    }
+
     /// Whether a lookup has met corruption. If so, its result may not be shown to anybody.
     pub fn is_corrupt(&self) -> bool {
         self.newer.alarm.is_raised() || self.older.alarm.is_raised()
@@ -177,6 +209,7 @@ impl<T: Remembered> DedupWindow<T> {
         mem::swap(&mut self.newer, &mut self.older);
         self.newer.decisions = Decisions::empty(position);
         self.newer.index.fill(Slot::EMPTY);
+        self.newer.digests.fill(0);
         self.newer.header_check = self.newer.expected_header_check();
     }
 }
@@ -189,6 +222,8 @@ struct Generation<T: Remembered> {
     /// is a power of two, and it is at most half full. A library's table would lose an entry unnoticed
     /// if a bit flipped in its control bytes.
     index: Vec<Slot>,
+    /// For each place, the digest that was noted for its decision, mixed with the hash of its key. Otherwise 0.
+    digests: Vec<u64>,
     hasher: RandomState,
     /// Covers the hasher's seed and where the decisions begin. A flip in either would hide decisions.
     header_check: u64,
@@ -313,9 +348,15 @@ impl<T: Remembered> Decisions<T> {
 
 impl<T: Remembered> Generation<T> {
     fn empty(since: ArchiveOffset) -> Self {
-        let (index, hasher, alarm) = Default::default();
-        let unsealed =
-            Self { decisions: Decisions::empty(since), index, hasher, header_check: 0, alarm };
+        let (index, digests, hasher, alarm) = Default::default();
+        let unsealed = Self {
+            decisions: Decisions::empty(since),
+            index,
+            digests,
+            hasher,
+            header_check: 0,
+            alarm,
+        };
         Self { header_check: unsealed.expected_header_check(), ..unsealed }
     }
 
@@ -351,11 +392,14 @@ impl<T: Remembered> Generation<T> {
 
     /// The decision that the ID probably has. Nothing is checked.
     fn guess(&self, id: T::Key) -> Option<&Sealed<T>> {
-        let hash = self.hasher.hash_one(id);
+        self.guess_place(self.hasher.hash_one(id)).map(|place| self.decisions.at(place))
+    }
+
+    #[inline]
+    fn guess_place(&self, hash: u64) -> Option<usize> {
         let slots = self.probe(hash).map(|number| self.index[number]);
         let mut slots = slots.take_while(|&slot| slot != Slot::EMPTY && slot.is_intact());
-        let place = slots.find_map(|slot| slot.place_for(hash))?;
-        (place < self.decisions.len()).then(|| self.decisions.at(place))
+        slots.find_map(|slot| slot.place_for(hash)).filter(|&place| place < self.decisions.len())
     }
 
     #[inline(always)]
@@ -440,6 +484,23 @@ mod tests {
         let mut window = DedupWindow::new(len);
         (0..count).for_each(|id| window.push(notice(id), Epoch(1), ArchiveOffset(0)));
         window
+    }
+
+    #[test]
+    fn a_window_vouches_only_for_a_noted_digest_under_its_own_key_while_it_has_the_decision() {
+        let (mut window, digest) = (DedupWindow::new(8), |id| 1_000 + id as u64);
+        for last in 0..100 {
+            window.push(notice(last), Epoch(1), ArchiveOffset(0));
+            if last % 3 == 0 {
+                window.note_digest(TransferId(last), digest(last));
+            }
+            for (id, of) in (0..=last).flat_map(|id| (0..=last).map(move |of| (id, of))) {
+                let is_true = id == of && id % 3 == 0 && window.get(TransferId(id)).is_some();
+                assert!(is_true || !window.vouches_for(TransferId(id), digest(of)));
+            }
+        }
+        // A lookup that meets another key's slot first may fail to vouch, but that is rare.
+        assert!([90, 93, 96, 99].iter().any(|&id| window.vouches_for(TransferId(id), digest(id))));
     }
 
     #[test]

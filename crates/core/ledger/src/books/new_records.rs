@@ -73,7 +73,13 @@ impl NewRecords {
         at
     }
 
-    /// Likewise for a [`Record::StepPosted`].
+    /// The encoding of the decision that [`Self::push_step`] has written at this offset, in the running epoch.
+    pub fn step_at(&self, at: ArchiveOffset) -> &[u8] {
+        let record = &self.batch.bytes[(at.0 - self.batch.start.0) as usize..];
+        &record[2..=usize::from(record[0])]
+    }
+
+    /// The same as pushing a [`Record::StepPosted`], but faster.
     pub fn push_step_posting(
         &mut self,
         posting: &Posting,
@@ -277,6 +283,8 @@ mod tests {
                 new.push_step((&step, outcome, time)),
                 expected.push(&Record::StepDecided(decision))
             );
+            let at = new.batch.decisions.last().unwrap().1;
+            assert_eq!(new.step_at(at), postcard::to_stdvec(&decision).unwrap());
             let Payment { id: transfer, debit: account, .. } = step.payment;
             let (member, mark) = (300.try_into().unwrap(), FeedChecksum([1, 2, 3, 250]));
             let (cutoff, detail) = (CutoffNumber(time.0 >> 30), step.detail(3));

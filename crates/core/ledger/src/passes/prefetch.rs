@@ -52,7 +52,7 @@ impl Books {
             self.prefetch_slots_of_step(step.key());
             if let Some(basis) = basis {
                 let key = StepKey { number: basis.number, id: step.payment.id };
-                self.prefetch_slots_of_step(key);
+                self.state.payments.window.prefetch(std::iter::once(key));
                 bases.push(key);
             }
         }
@@ -67,7 +67,7 @@ impl Books {
             }
         }
         let rows = self.accounts.find_all(credits.iter().copied());
-        self.state.payments.window.prefetch_decisions(bases.iter().copied());
+        bases.iter().for_each(|&key| self.state.payments.window.prefetch_digest(key));
         posts.iter().for_each(|&(credit, &hold)| self.prefetch_reservation(credit, hold));
         rows
     }

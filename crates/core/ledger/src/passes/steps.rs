@@ -28,7 +28,7 @@ use std::collections::BTreeSet;
 
 use model::{
     Account, AccountId, Amount, DeclineReason, Notice, Outcome, PausedSide, Payment, PaymentKind,
-    PaymentStep, Rules, StepAction, StepDecision, StepOutcome,
+    PaymentStep, Rules, StepAction, StepDecision, StepDigest, StepOutcome,
 };
 
 use crate::books::account_table::RowNumber;
@@ -517,6 +517,12 @@ impl Books {
         let check = check_value_of_step((step, outcome, time), origin);
         let make = || RecentStep { decision: StepDecision { step: *step, outcome, time }, origin };
         self.state.payments.window.push_with((step.key(), check), make, epoch, offset);
+        // A post or a void will name the hold's digest as its basis. The bytes for that are at hand now.
+        if outcome == StepOutcome::Held {
+            let digest =
+                StepDigest::of_encoded(self.records.step_at(offset), &self.state.placement);
+            self.state.payments.window.note_digest(step.key(), digest.0);
+        }
     }
 }
 

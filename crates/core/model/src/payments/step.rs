@@ -237,7 +237,14 @@ pub struct StepDigest(#[serde(with = "crate::encoding::fixed::word")] pub u64);
 
 impl StepDecision {
     pub fn digest(&self, placement: &Placement) -> StepDigest {
-        StepDigest(with_frame(|frame| self.write(frame), |bytes| placement.hash(bytes)))
+        with_frame(|frame| self.write(frame), |bytes| StepDigest::of_encoded(bytes, placement))
+    }
+}
+
+impl StepDigest {
+    /// That of the decision which has this encoding.
+    pub fn of_encoded(decision: &[u8], placement: &Placement) -> Self {
+        Self(placement.hash(decision))
     }
 }
 
