@@ -315,6 +315,11 @@ impl Overlay {
         Ok(usize::from(self.changes[found].0[1][1]))
     }
 
+    #[inline(never)]
+    fn row<'a>(&'a self, place: usize, page: &'a [Row], alarm: &Alarm) -> &'a Row {
+        self.search(place, alarm).map_or_else(|_| &page[place], |at| &self.rows[at])
+    }
+
     #[inline]
     fn row_mut(&mut self, place: usize, page: &[Row], alarm: &Alarm) -> &mut Row {
         let at = self.search(place, alarm).unwrap_or_else(|before| {
@@ -363,13 +368,11 @@ impl LivePage {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn row(&self, place: usize, alarm: &Alarm) -> &Row {
         match self {
             Self::Own(rows) => &rows[place],
-            Self::Shared(rows, overlay) => {
-                overlay.search(place, alarm).map_or_else(|_| &rows[place], |at| &overlay.rows[at])
-            }
+            Self::Shared(rows, overlay) => overlay.row(place, rows, alarm),
         }
     }
 
