@@ -8,7 +8,9 @@
 
 use std::collections::BTreeMap;
 
-use model::{Account, AccountId, Amount, DeclineReason, MemberId, OpenHold, Rules, TransferId};
+use model::{
+    Account, AccountId, Amount, Balance, DeclineReason, MemberId, OpenHold, Rules, TransferId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Books;
@@ -47,6 +49,8 @@ pub(crate) struct IncomingIndex {
     rows: RowIndex,
     payees: RowOwners,
     sums: AccountSums,
+    /// The sum of those sums. It is kept twice, and only the greater counts, so no flipped bit can lower it.
+    total: [i128; 2],
 }
 
 impl IncomingIndex {
@@ -56,11 +60,12 @@ impl IncomingIndex {
             payees.set(place, accounts.get(account).map(|row| row.member));
         }
         let sums = all.by_place().map(|(_, (account, _), &amount)| (account, amount)).collect();
-        Self { rows: RowIndex::of(all), payees, sums }
+        let total = all.by_place().map(|(.., amount)| amount.wide()).sum();
+        Self { rows: RowIndex::of(all), payees, sums, total: [total; 2] }
     }
 
     pub fn is_corrupt(&self) -> bool {
-        self.rows.is_corrupt() || self.sums.is_corrupt()
+        self.rows.is_corrupt() || self.sums.is_corrupt() || self.total[0] != self.total[1]
     }
 }
 
@@ -68,6 +73,14 @@ impl Books {
     #[inline]
     pub(crate) fn reserved_room(&self, account: AccountId) -> i128 {
         self.incoming_index.sums.get(account)
+    }
+
+    /// Whether the account has room for `credits` even if every hold in this partition were to pay it. Nearly every
+    /// account has, and nothing need then be looked up to know that a credit fits.
+    #[inline]
+    pub(crate) fn has_ample_room(&self, balance: Balance, credits: i128) -> bool {
+        let [reserved, copy] = self.incoming_index.total;
+        balance.room() - credits >= reserved.max(copy)
     }
 
     /// How much the account can receive besides its holds, provided that it can receive this amount.
@@ -104,6 +117,7 @@ impl Books {
             let row = self.accounts.confirm(row, account);
             self.incoming_index.payees.set(place, row.map(|row| self.accounts.row(row).member));
             self.incoming_index.sums.add(account, sum);
+            self.incoming_index.total.iter_mut().for_each(|total| *total += sum.wide());
         }
     }
 
@@ -112,6 +126,7 @@ impl Books {
             && let Some((_, &sum)) = self.incoming_index.rows.remove(all, (account, hold))
         {
             self.incoming_index.sums.subtract(account, sum);
+            self.incoming_index.total.iter_mut().for_each(|total| *total -= sum.wide());
         }
     }
 

@@ -37,17 +37,16 @@ impl Books {
         self.prefetch_ids(ids.clone());
         self.state.payments.window.prefetch(ids.map(StepKey::first));
         let credits = requests.iter().flat_map(|it| &it.credits).map(|transfer| transfer.credit);
-        self.prefetch_reserved_room(credits.clone());
         CreditRows { transfers: self.accounts.find_all(credits), legs: self.find_legs(requests) }
     }
 
-    /// It also fetches each step's key and its basis, and the room that each leg has reserved or needs.
+    /// It also fetches each step's key and its basis.
     fn find_legs(&self, requests: &[&Requests]) -> Vec<Option<RowNumber>> {
         let steps = requests.iter().filter_map(|it| it.steps.as_ref());
         if steps.clone().next().is_none() {
             return Vec::new();
         }
-        let (mut bases, mut credits, mut posts) = (Few::new(), Few::new(), Few::new());
+        let mut bases = Few::new();
         for StepRequest { step, basis, .. } in steps.clone().flat_map(|it| &it.keys) {
             self.prefetch_slots_of_step(step.key());
             if let Some(basis) = basis {
@@ -56,19 +55,9 @@ impl Books {
                 bases.push(key);
             }
         }
-        for request in steps.flat_map(|it| &it.legs) {
-            let Some(credit) = request.leg().map(|leg| leg.credit) else { continue };
-            credits.push(credit);
-            if matches!(request.step.action, StepAction::Post) {
-                self.prefetch_slot_of_reservation(credit, request.step.payment.id);
-                posts.push((credit, &request.step.payment.id));
-            } else {
-                self.prefetch_reserved_room(std::iter::once(credit));
-            }
-        }
-        let rows = self.accounts.find_all(credits.iter().copied());
+        let legs = steps.flat_map(|it| &it.legs);
+        let rows = self.accounts.find_all(legs.filter_map(|request| Some(request.leg()?.credit)));
         bases.iter().for_each(|&key| self.state.payments.window.prefetch_digest(key));
-        posts.iter().for_each(|&(credit, &hold)| self.prefetch_reservation(credit, hold));
         rows
     }
 
@@ -108,7 +97,7 @@ impl Books {
         rows
     }
 
-    /// The other partitions' passes have driven much of what the first pass fetched out of the cache.
+    /// The other partitions' passes have driven much of what the first pass fetched out of the cache by now.
     pub(crate) fn prefetch_for_third_pass(&self, requests: &[&Requests], rows: &CreditRows) {
         for &row in rows.transfers.iter().chain(&rows.legs).flatten() {
             prefetch(self.accounts.peek(row));

@@ -27,7 +27,7 @@
 use std::collections::BTreeSet;
 
 use model::{
-    Account, AccountId, Amount, DeclineReason, Notice, Outcome, PausedSide, Payment, PaymentKind,
+    Account, AccountId, DeclineReason, Notice, Outcome, PausedSide, Payment, PaymentKind,
     PaymentStep, Rules, StepAction, StepDecision, StepDigest, StepOutcome,
 };
 
@@ -99,19 +99,15 @@ impl Books {
             && self.has_sound_basis(request)
     }
 
-    /// Votes on each leg as if no other step credited its account. Returns the claims to room that may be
-    /// contested, and the sum of all claims. An account that has room for every credit of the epoch has no contest.
+    /// Votes on each leg as if no other step credited its account. `all_credits` is the sum of all that the epoch asks
+    /// to credit here. Returns the claims on the accounts that may lack the room for that.
     pub(crate) fn vote_on_legs(
         &self,
         requests: &[&Requests],
-        rows: &[Option<RowNumber>],
+        (rows, all_credits): (&[Option<RowNumber>], i128),
         votes: &mut [Votes],
-    ) -> Result<(Vec<Claim>, i128), Divergence> {
-        let plain = requests.iter().flat_map(|it| &it.credits).map(|it| it.amount);
-        let legs = requests.iter().flat_map(|it| &it.steps).flat_map(|it| &it.legs);
-        let amounts = plain.chain(legs.filter_map(|it| Some(it.leg()?.amount)));
-        let most: i128 = if rows.is_empty() { 0 } else { amounts.map(Amount::wide).sum() };
-        let (mut claims, mut claimed, mut rows) = (Vec::new(), 0, rows.iter().copied());
+    ) -> Result<Vec<Claim>, Divergence> {
+        let (mut claims, mut rows) = (Vec::new(), rows.iter().copied());
         for (sender, (requests, votes)) in requests.iter().zip(votes).enumerate() {
             for (place, request) in requests.steps.iter().flat_map(|it| &it.legs).enumerate() {
                 let PaymentStep { payment: Payment { id, legs, .. }, action } = &request.step;
@@ -133,12 +129,21 @@ impl Books {
                 } else {
                     row.map(|row| row.account(&self.state.suspended))
                 };
+                let as_it_is = || row.map(|row| row.account(&self.state.suspended));
+                if let Some(account) =
+                    account.filter(|it| self.has_ample_room(it.balance, all_credits))
+                {
+                    let room = account.room_for(together);
+                    let vote = room
+                        .map_or_else(CreditVote::Decline, |_| self.acceptance(request, as_it_is));
+                    votes.steps.get_or_insert_default().legs.push(vote);
+                    continue;
+                }
                 let is_reserved =
                     *action == StepAction::Post && self.has_reserved(leg.credit, *id, together);
                 let room = account.ok_or(DeclineReason::UnknownAccount).and_then(|it| {
                     if is_reserved { it.room_for(together) } else { self.free_room(it, together) }
                 });
-                let as_it_is = || row.map(|row| row.account(&self.state.suspended));
                 let vote =
                     room.map_or_else(CreditVote::Decline, |_| self.acceptance(request, as_it_is));
                 votes.steps.get_or_insert_default().legs.push(vote);
@@ -152,14 +157,11 @@ impl Books {
                 {
                     let (account, amount, total) = (leg.credit, leg.amount, legs.total());
                     let claimant = Claimant::Leg(place);
-                    claimed += amount.wide();
-                    if room < most {
-                        claims.push(Claim { account, total, sender, claimant, amount, room });
-                    }
+                    claims.push(Claim { account, total, sender, claimant, amount, room });
                 }
             }
         }
-        Ok((claims, claimed))
+        Ok(claims)
     }
 
     /// The payee's block of any leg's account stops a post, but only the first leg's partition knows

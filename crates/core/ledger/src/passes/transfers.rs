@@ -83,8 +83,12 @@ impl Books {
         };
         let mut votes: ByPartition<_> = requests.iter().map(empty).collect();
         self.vote_on_ids(requests, &mut votes);
-        let claims_of_legs = self.vote_on_legs(requests, &credit_rows.legs, &mut votes)?;
-        self.vote_on_credits(requests, &credit_rows.transfers, claims_of_legs, &mut votes);
+        let plain = requests.iter().flat_map(|it| &it.credits).map(|it| it.amount);
+        let legs = requests.iter().flat_map(|it| &it.steps).flat_map(|it| &it.legs);
+        let total =
+            plain.chain(legs.filter_map(|it| Some(it.leg()?.amount))).map(Amount::wide).sum();
+        let claims_of_legs = self.vote_on_legs(requests, (&credit_rows.legs, total), &mut votes)?;
+        self.vote_on_credits(requests, (&credit_rows.transfers, total), claims_of_legs, &mut votes);
         self.quote(entry, requests, &mut votes)?;
         if !self.state.caps.is_empty() {
             self.vote_on_caps(entry, requests, credit_rows, &mut votes);
@@ -140,18 +144,18 @@ impl Books {
     fn vote_on_credits(
         &self,
         requests: &[&Requests],
-        rows: &[Option<RowNumber>],
-        (claims_of_legs, claimed_by_legs): (Vec<Claim>, i128),
+        (rows, total): (&[Option<RowNumber>], i128),
+        claims_of_legs: Vec<Claim>,
         votes: &mut [Votes],
     ) {
-        let amounts = requests.iter().flat_map(|it| &it.credits).map(|it| it.amount);
-        let total = claimed_by_legs + amounts.map(Amount::wide).sum::<i128>();
         let (mut rows, mut contested) = (rows.iter().copied(), claims_of_legs);
         contested.retain(|claim| claim.room < total);
         for (sender, requests) in requests.iter().enumerate() {
-            let vote = |((place, transfer), row): ((_, &Transfer), _)| match self
-                .room_for(transfer.amount, row)
-            {
+            let vote = |((place, transfer), row): ((_, &Transfer), _)| match self.room_for(
+                transfer.amount,
+                row,
+                total,
+            ) {
                 _ if self.is_paused(transfer.credit) => CreditVote::Paused,
                 Ok(room) => {
                     if room < total {
@@ -190,10 +194,20 @@ impl Books {
         }
     }
 
-    /// How much the credit account can receive, provided that it can receive this amount.
-    fn room_for(&self, amount: Amount, row: Option<RowNumber>) -> Result<i128, DeclineReason> {
+    /// How much the credit account can receive, provided that it can receive this amount. If it has room for all the
+    /// epoch's credits, their `total` may stand for the exact figure.
+    fn room_for(
+        &self,
+        amount: Amount,
+        row: Option<RowNumber>,
+        total: i128,
+    ) -> Result<i128, DeclineReason> {
         let row = self.accounts.row(row.ok_or(DeclineReason::UnknownAccount)?);
-        self.free_room(row.account(&self.state.suspended), amount)
+        let account = row.account(&self.state.suspended);
+        if self.has_ample_room(account.balance, total) {
+            return account.room_for(amount).map(|_| total);
+        }
+        self.free_room(account, amount)
     }
 
     /// The second pass decides this partition's transfers in log order, and posts their debits.
