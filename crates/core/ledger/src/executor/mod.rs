@@ -63,6 +63,8 @@ pub struct Executor {
     stable: Epoch,
     audience: Audience,
     spare_steps: SpareSteps,
+    /// See [`Self::defer_receipts`].
+    defers_receipts: bool,
     /// It is raised if a message for another node is corrupt.
     alarm: Alarm,
     #[cfg(feature = "simulation")]
@@ -107,6 +109,7 @@ impl Executor {
             stable: epoch,
             audience: Audience::Everybody,
             spare_steps: SpareSteps::default(),
+            defers_receipts: false,
             alarm: Alarm::default(),
             #[cfg(feature = "simulation")]
             corrupts_next_verdict: false,
@@ -185,6 +188,17 @@ impl Executor {
     /// How many decisions it has left out since the last call.
     pub fn take_unheard(&mut self) -> usize {
         std::mem::take(&mut self.partition.books.unheard)
+    }
+
+    /// Says whether to wait for an epoch's messages although its receipt has them. Reading a receipt adds much to
+    /// the work of an epoch, while the other replicas on the same node share their messages for nothing.
+    pub fn defer_receipts(&mut self, defers: bool) {
+        self.defers_receipts = defers;
+    }
+
+    /// Whether it has the receipt of the next epoch, and has not read the messages in that.
+    pub fn has_unread_receipt(&self) -> bool {
+        self.receipts.front().is_some_and(|it| !it.messages.is_empty())
     }
 
     /// For [`Entry::unpack_into`].
@@ -307,7 +321,9 @@ impl Executor {
         if self.running.is_empty() {
             return Ok(Advance::Blocked);
         }
-        self.use_receipt()?;
+        if !self.defers_receipts {
+            self.use_receipt()?;
+        }
         if !is_previous_finished {
             return self.finish_epoch(events);
         }

@@ -65,7 +65,14 @@ pub(crate) fn execute(
         replica.take_committed(replicator, outbox).map_err(|why| (replica.id, why))?;
     }
     let (bounds, mut work) = (&tuning.bounds, Work::default());
+    // A node that has fallen a little behind has the receipts of the epochs that it must execute. If it read them, it
+    // would have more work than the nodes that keep up, and would fall further behind.
+    let mut defers_receipts = !outbox.is_apart;
     loop {
+        for replica in replicas.values_mut() {
+            let is_far_behind = replica.has_enough_to_replay();
+            replica.executor.defer_receipts(defers_receipts && !is_far_behind);
+        }
         let (weight, answers) = (work.weight, work.answers);
         let busy = worth_sharing_out(replicas, replicator, bounds);
         for replica in replicas.values_mut().filter(|replica| !busy.contains(&replica.id)) {
@@ -79,6 +86,11 @@ pub(crate) fn execute(
         let mut executors: Vec<_> = replicas.values_mut().map(Replica::executor_mut).collect();
         let has_messages = Executor::share_messages(&mut executors);
         if !std::mem::take(&mut work.has_advanced) && !has_messages {
+            // The replicas cannot help each other any further, so only a receipt could.
+            let has_receipts = replicas.values().any(|it| it.executor.has_unread_receipt());
+            if std::mem::take(&mut defers_receipts) && has_receipts {
+                continue;
+            }
             return Ok(false);
         }
         // The third pass is half of an epoch's work, and no answer depends on it.
