@@ -42,6 +42,30 @@ struct Node {
     events: Vec<Event>,
     /// A node's thread has other work between two epochs, which drives the ledger out of the cache.
     other_work: Vec<u64>,
+    follower: Option<Follower>,
+}
+
+/// A second node, which executes each epoch only once its receipt has committed. If there is one, it is what is timed.
+struct Follower {
+    executors: Vec<Box<Executor>>,
+}
+
+impl Follower {
+    fn follow(&mut self, payloads: &[Vec<u8>]) -> [u64; 5] {
+        let began = cpu_ns();
+        self.executors.iter_mut().zip(payloads).for_each(|(executor, payload)| commit(executor, payload));
+        while self.executors[0].partition().epoch() < self.executors[0].receipted() {
+            let next = self.executors[0].partition().epoch().next();
+            while self.executors.iter().any(|it| it.partition().epoch() < next) {
+                for executor in self.executors.iter_mut().filter(|it| it.partition().epoch() < next) {
+                    executor.advance(&mut Vec::new()).unwrap();
+                }
+                Executor::share_messages(&mut self.executors);
+            }
+        }
+        self.executors.iter_mut().for_each(|it| drop(it.partition_mut().take_finished_records()));
+        [0, 0, 0, 0, cpu_ns() - began]
+    }
 }
 
 impl Node {
@@ -56,6 +80,10 @@ impl Node {
             Entry { epoch: Epoch(epoch), time, commands, receipts }.pack(&mut payload);
             payload
         }));
+        if self.follower.is_some() {
+            self.execute(&payloads, is_tick);
+            return self.follower.as_mut().unwrap().follow(&payloads);
+        }
         if !is_measured {
             return self.execute(&payloads, is_tick);
         }
@@ -188,9 +216,15 @@ fn main() {
     let shape = shape.as_str();
     let (accounts, open) = (setting("ACCOUNTS", 30_000_000), setting("OPEN", 100_000));
     let per_epoch = setting("PER_EPOCH", if matches!(shape, "payroll" | "posts") { 1_000 } else { 150 });
-    let executors = PLACEMENT.all().map(|id| Box::new(Executor::new(Partition::new(id, PLACEMENT)))).collect();
+    let executors = || PLACEMENT.all().map(|id| Box::new(Executor::new(Partition::new(id, PLACEMENT)))).collect();
+    let mut follower = shape.starts_with("behind").then(|| Follower { executors: executors() });
+    #[cfg(feature = "spare-steps")]
+    for executor in follower.iter_mut().flat_map(|it| &mut it.executors) {
+        executor.set_audience(Audience::Only(1));
+        executor.defer_receipts(shape == "behind");
+    }
     let other_work = vec![0; setting("EVICT", 1_000_000) as usize / 8];
-    let mut node = Node { executors, epoch: 0, events: Vec::new(), other_work };
+    let mut node = Node { executors: executors(), epoch: 0, events: Vec::new(), other_work, follower };
     let mut random = Random(setting("SEED", 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     node.open_accounts(accounts);
     if shape == "caps" {
