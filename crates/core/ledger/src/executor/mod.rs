@@ -385,7 +385,7 @@ impl Executor {
         Ok(())
     }
 
-    fn send(&mut self, parts: ByPartition<impl Part>) {
+    fn send(&mut self, parts: Vec<impl Part>) {
         let (me, step) = (self.partition.id(), self.sent());
         let entry = &self.running.back().expect("only a running epoch sends").sealed.entry;
         let time = if step.phase() == Phase::Requests { entry.time } else { Timestamp::default() };

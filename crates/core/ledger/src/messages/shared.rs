@@ -34,14 +34,13 @@ static EMPTY: [Body; 3] =
 
 impl SharedBody {
     /// Shares all that one partition sends in one step, which is at most one body for each partition.
-    pub fn of_all<T: Part>(mut parts: ByPartition<T>) -> impl Iterator<Item = Self> {
+    pub fn of_all<T: Part>(parts: Vec<T>) -> impl Iterator<Item = Self> {
         let are_full: ByPartition<bool> = parts.iter().map(|it| !it.is_empty()).collect();
-        let mut full = parts.drain(..).zip(&are_full).filter(|it| *it.1);
+        let mut full = parts.into_iter().zip(&are_full).filter(|it| *it.1);
         let next = |_| (full.next().expect("they have been counted").0.into_body(), 0.into());
         // The standard library builds these in their place, because it can trust the length of a range.
         let count = are_full.iter().filter(|&&it| it).count();
         let all: Option<Arc<[_]>> = (count > 0).then(|| (0..count).map(next).collect());
-        drop(full);
         let mut places = 0..;
         are_full.into_iter().map(move |is_full| match &all {
             Some(all) if is_full => Self::Full(all.clone(), places.next().expect("it has no end")),

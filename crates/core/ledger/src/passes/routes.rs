@@ -5,7 +5,7 @@
 use model::{LinkedLegs, PartitionId, Payment, Placement, Transfer};
 
 use crate::cache::list_to_fill;
-use crate::messages::lists::{ByPartition, ShortList};
+use crate::messages::lists::ShortList;
 use crate::messages::receipt::ReceiptChecksums;
 use crate::messages::steps::{LegRequest, StepRequests, StepVerdicts};
 use crate::messages::{Debit, DebitTerms, Requests, Verdicts};
@@ -18,7 +18,7 @@ pub(crate) struct Routes {
     pub transfers: Vec<Route>,
     pub steps: Vec<StepRoute>,
     /// For each partition. A list that has this room never moves.
-    counts: ByPartition<Counts>,
+    counts: Vec<Counts>,
 }
 
 /// The partitions other than its log's that a transfer involves. They need not differ.
@@ -70,7 +70,7 @@ impl Routes {
         let step_count = entry.commands.iter().filter_map(Command::step).count();
         let mut transfers = Vec::with_capacity(entry.commands.len() - step_count);
         let mut steps = Vec::with_capacity(step_count);
-        let mut counts = ByPartition::from_elem(Counts::default(), placement.all().count());
+        let mut counts = vec![Counts::default(); placement.all().count()];
         for command in &entry.commands {
             match command.payment() {
                 Some(PaymentRequest::Plain(Request { transfer, .. })) => {
@@ -98,7 +98,7 @@ impl Routes {
         self.steps.iter().any(|route| route.debit.is_some())
     }
 
-    fn empty_requests(&self) -> ByPartition<Requests> {
+    fn empty_requests(&self) -> Vec<Requests> {
         let empty = |&Counts { ids, credits, keys, legs }| Requests {
             ids: list_to_fill(ids),
             credits: list_to_fill(credits),
@@ -111,7 +111,7 @@ impl Routes {
         self.counts.iter().map(empty).collect()
     }
 
-    pub fn empty_verdicts(&self) -> ByPartition<Verdicts> {
+    pub fn empty_verdicts(&self) -> Vec<Verdicts> {
         let empty = |&Counts { ids, credits, keys, legs }| Verdicts {
             ids: Vec::with_capacity(ids),
             credits: Vec::with_capacity(credits),
@@ -125,7 +125,7 @@ impl Routes {
     }
 }
 
-pub(crate) fn split(entry: &Entry, placement: &Placement) -> (ByPartition<Requests>, Routes) {
+pub(crate) fn split(entry: &Entry, placement: &Placement) -> (Vec<Requests>, Routes) {
     let routes = Routes::of(entry, placement);
     let mut messages = routes.empty_requests();
     let (mut of_transfers, mut of_steps) = (routes.transfers.iter(), routes.steps.iter());

@@ -24,7 +24,6 @@ use model::{
 use crate::books::account_table::RowNumber;
 use crate::books::booking::{PostingSource, book};
 use crate::cache::Few;
-use crate::messages::lists::ByPartition;
 use crate::messages::steps::StepVotes;
 use crate::messages::{CreditVote, Quote, Requests, Verdicts, Votes};
 use crate::passes::caps::{Bidder, Bidding};
@@ -76,12 +75,12 @@ impl Books {
         entry: &Entry,
         requests: &[&Requests],
         credit_rows: &CreditRows,
-    ) -> Result<ByPartition<Votes>, Divergence> {
+    ) -> Result<Vec<Votes>, Divergence> {
         let empty = |asked: &&Requests| Votes {
             steps: asked.steps.as_ref().map(StepVotes::with_room_for),
             ..Votes::default()
         };
-        let mut votes: ByPartition<_> = requests.iter().map(empty).collect();
+        let mut votes: Vec<_> = requests.iter().map(empty).collect();
         self.vote_on_ids(requests, &mut votes);
         let plain = requests.iter().flat_map(|it| &it.credits).map(|it| it.amount);
         let legs = requests.iter().flat_map(|it| &it.steps).flat_map(|it| &it.legs);
@@ -221,7 +220,7 @@ impl Books {
         routes: &Routes,
         votes: &[&Votes],
         events: &mut Vec<Event>,
-    ) -> Result<ByPartition<Verdicts>, Divergence> {
+    ) -> Result<Vec<Verdicts>, Divergence> {
         let mut verdicts = routes.empty_verdicts();
         self.begin_operators_steps(entry, votes, events);
         let first_event = events.len();
