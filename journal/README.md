@@ -1146,7 +1146,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-2423](bugs/replication-2423-an-emptied-node-voted-without-the-old-history.md) | An emptied node voted before it had the old history | Fixed |
 | [replication-2452](bugs/replication-2452-a-word-from-those-who-saw-nothing.md) | Rolled-back disks resume on the word of something that saw nothing | Fixed |
 | [replication-2453](bugs/replication-2453-a-refilled-leader-takes-the-other-site-for-empty.md) | A refilled leader takes the other site for empty, and goes on unprotected | Fixed |
-| [replication-2454](bugs/replication-2454-two-starts-that-the-mark-does-not-guard.md) | Two starts that the mark does not guard | Open |
+| [replication-2454](bugs/replication-2454-starts-that-the-mark-does-not-guard.md) | Three starts that the mark does not guard | Open |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |

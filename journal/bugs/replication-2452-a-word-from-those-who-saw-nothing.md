@@ -21,6 +21,6 @@
 
 **What a second tester found.** An idle ledger never noted a silent witness, because its last position was not behind. And the note listed the stores that were behind, so one that the nodes had left for another passed as current in `recover`. Silence now counts, and the note lists the places that are current.
 
-**Cost.** A full stop now needs the store or a vouch in these cases too: one data node cannot reach the store; the releases are mixed within a site; a site is down and the cluster has only a standby; or the store is down beside a working standby.
+**Cost.** A full stop now needs the store or a vouch in these cases too: one data node cannot reach the store, or went down while it was failing (the status does not name that node); the releases are mixed within a site; a site is down and the cluster has only a standby; or the store is down beside a working standby.
 
 **Tests.** The scripts `mark_is_no_word_although_some_machines_have_not_noted_that_it_was_behind`, `witness_that_ran_on_is_no_word_if_the_disks_say_that_it_was_behind`, `standby_does_not_stand_in_for_a_mark_that_is_only_out_of_reach` and `site_that_ran_on_and_saw_nothing_does_not_end_the_wait_for_the_standby`; `a_copy_of_the_disk_says_that_the_witness_was_behind_once_it_has_stood_still_for_some_seconds`; and `a_restored_ledger_does_not_make_its_first_start_while_the_mark_cannot_be_read`. `a_witness_that_was_cut_off_is_no_word_although_nobody_paid_meanwhile` has the idle ledger. The last row has only the tester's script, which needs release 9, and passed.
