@@ -165,6 +165,9 @@ These ten decisions explain the system, and are best read in this order.
 - [1740 Dead files are freed more slowly, and a rejoin's worst second is the disk's](decisions/1740-dead-files-are-freed-more-slowly.md)
 - [1322 Learners write every 20 ms unless a neighbour stalls](decisions/1322-lazier-learners-and-kept-segments.md)
 - [2160 A node knows by itself when it was cut off](decisions/2160-a-node-knows-when-it-was-cut-off.md)
+- [2390 A newer allocator, and a bound on what it keeps](decisions/2390-the-allocator-and-a-bound-on-its-surplus.md)
+- [2391 Memory holds a few words of every filter](decisions/2391-a-few-words-of-every-filter.md)
+- [2392 A recovery replays the witness's entries as it copies them](decisions/2392-a-recovery-replays-as-it-copies.md)
 
 ### Threads and latency
 
@@ -195,6 +198,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1530 Confirmed payments need CPU to spare for the surge](decisions/1530-leave-cpu-for-the-surge.md)
 - [1700 Execution's turns stay as long as they are](decisions/1700-executions-turns-stay-long.md)
 - [1720 The API reads calls less often while many are running, and replies wake it](decisions/1720-the-api-reads-calls-less-often.md)
+- [2300 The passes wait less for memory, and do less twice](decisions/2300-cheaper-passes.md)
 
 ### Overload and fairness
 
@@ -400,6 +404,7 @@ These ten decisions explain the system, and are best read in this order.
 - [2330 Where a confirmed payment's time goes, with both sites up](reports/2330-where-a-payments-time-goes.md)
 - [2360 Where the time goes at a lone site, and in a rejoin](reports/2360-where-a-lone-sites-time-goes.md)
 - [2450 What each call costs, and whether overloads end](reports/2450-what-each-call-costs-and-how-overloads-end.md)
+- [2301 What a step costs execution's thread](reports/2301-what-a-step-costs.md)
 
 ### Independent audits
 
@@ -527,6 +532,9 @@ These patches are not part of the product.
 - [Watching separate machines](experiments/separate-machines/README.md)
 - [Named benchmarks, one line each](experiments/speed/README.md)
 - [Two replicas confirm each balance](experiments/two-replicas-answer/README.md)
+- [The reads that a new ID needs as a ledger ages](experiments/filter-words/README.md)
+- [Long runs: memory, a cut, and open holds](experiments/long-runs/README.md)
+- [What each pass costs, under several shapes of traffic](experiments/pass-cost/README.md)
 
 ## Bugs
 
@@ -1000,7 +1008,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-1611](bugs/operations-1611-the-list-after-a-loss-lacked-stops-and-caps.md) | After a loss, the commands did not say to repeat stops of debits and caps | Fixed |
 | [operations-1613](bugs/operations-1613-a-members-settlement-did-not-add-up.md) | `settlement` told a member that the books do not add up | Fixed |
 | [operations-1650](bugs/operations-1650-a-promotion-left-the-operator-without-a-certificate.md) | A promotion left the operator without a valid certificate | Fixed |
-| [operations-1870](bugs/operations-1870-memory-still-grows-after-two-hours.md) | A node's memory still grows after two hours of payments | Open |
+| [operations-1870](bugs/operations-1870-memory-still-grows-after-two-hours.md) | A node's memory still grows after two hours of payments | Partly fixed |
 | [operations-1910](bugs/operations-1910-a-recovery-compares-only-the-standbys-epoch.md) | A recovery compares only the standby's epoch with the survivors' | Fixed |
 | [operations-2033](bugs/operations-2033-an-install-erased-the-machines-settings.md) | an install erased the machine's own settings | Fixed |
 | [operations-2077](bugs/operations-2077-the-central-banks-file-has-an-altered-agent.md) | The central bank's file has an altered agent | Fixed |
@@ -1366,13 +1374,14 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [storage-2109](bugs/storage-2109-damage-from-release-9-spreads.md) | A return that was damaged under release 9 spreads to new relays | Narrowed |
 | [storage-2155](bugs/storage-2155-a-cut-link-fills-the-other-site.md) | A long cut of the link fills the other site's disks | Fixed |
 | [storage-2156](bugs/storage-2156-an-unreadable-file-grows.md) | An archive file that cannot be read grows without end | Fixed |
-| [storage-2234](bugs/storage-2234-a-brief-500-makes-the-ledger-unsound.md) | Two seconds of errors from a store make `verify` say `unsound` | Open |
-| [storage-2235](bugs/storage-2235-neighbouring-damaged-blocks-are-never-repaired.md) | Damaged blocks that are neighbours are never repaired | Open |
+| [storage-2234](bugs/storage-2234-a-brief-500-makes-the-ledger-unsound.md) | Two seconds of errors from a store make `verify` say `unsound` | Fixed |
+| [storage-2235](bugs/storage-2235-neighbouring-damaged-blocks-are-never-repaired.md) | Damaged blocks that are neighbours are never repaired | Partly fixed |
+| [storage-2390](bugs/storage-2390-an-old-ledger-falls-behind-with-random-ids.md) | With random IDs, an old ledger fell behind | Partly fixed |
 | [promises-1632](bugs/promises-1632-the-checker-demanded-partial-totals-after-any-migration.md) | The Go checker demanded partial totals after any migration | Fixed |
 | [promises-2166](bugs/promises-2166-a-check-missed-that-the-witness-was-cloned.md) | A check missed that the witness had been cloned | Fixed |
 | [promises-2167](bugs/promises-2167-a-test-waited-for-a-cut-that-it-asked-for-once.md) | A test waited for a cut that it had asked for only once | Partly fixed |
 | [promises-2191](bugs/promises-2191-a-recovery-paid-a-return-that-was-refused-for-good.md) | A recovery paid a return that was refused for good | Fixed |
-| [recovery-2009](bugs/recovery-2009-a-recovery-holds-all-the-witnesss-entries-in-memory.md) | A recovery holds all the witness's entries in memory | Open |
+| [recovery-2009](bugs/recovery-2009-a-recovery-holds-all-the-witnesss-entries-in-memory.md) | A recovery holds all the witness's entries in memory | Fixed |
 
 ## How to read an entry
 
