@@ -117,10 +117,19 @@ impl World<'_> {
         let unix_ms = self.machine_mut(id).wall_clock.read(now).0;
         self.machine_mut(id).starts += 1;
         // The order must not matter, so the nodes differ in it.
-        let run_side_by_side: node::RunSideBySide = match id.0 % 2 {
+        let run_chores: fn(Vec<node::Chore>) -> Vec<node::Chore> = match id.0 % 2 {
             0 => |chores| chores.into_iter().map(node::Chore::run).collect(),
             _ => |chores| chores.into_iter().rev().map(node::Chore::run).collect(),
         };
+        // Every third node never makes chores, as a host with one thread does not.
+        let try_alone: fn(&mut dyn FnMut()) -> bool = match id.0 % 3 {
+            0 => |work| {
+                work();
+                true
+            },
+            _ => |_| false,
+        };
+        let run_side_by_side = node::RunSideBySide { try_alone, run_chores };
         let mut node = Node::start(
             self.setup.config(id, self.machine(id).ledger),
             topology,

@@ -27,6 +27,12 @@ static POOL: LazyLock<Mutex<(Pool<Chore>, Demand)>> = LazyLock::new(|| {
     Mutex::new((Pool::start(cores.min(THREADS_MAX), Chore::run), Demand::new(Instant::now())))
 });
 
+/// Runs the work on the calling thread, unless the latest demand calls for more threads. Returns whether it has.
+pub(crate) fn try_alone(work: &mut dyn FnMut()) -> bool {
+    let (_, demand) = &mut *POOL.lock().expect(UNPOISONED);
+    demand.try_alone(Instant::now(), work)
+}
+
 pub(crate) fn run_side_by_side(chores: Vec<Chore>) -> Vec<Chore> {
     let (pool, demand) = &mut *POOL.lock().expect(UNPOISONED);
     let threads = demand.threads(Instant::now());
@@ -46,6 +52,16 @@ struct Demand {
 impl Demand {
     fn new(since: Instant) -> Self {
         Self { since, spent: Duration::ZERO, threads: 1 }
+    }
+
+    fn try_alone(&mut self, now: Instant, work: &mut dyn FnMut()) -> bool {
+        let is_enough = self.threads(now) == 1;
+        if is_enough {
+            let before = cpu_time();
+            work();
+            self.spent += cpu_time().saturating_sub(before);
+        }
+        is_enough
     }
 
     /// Three threads divide six partitions evenly. Each change moves partitions between caches, so there are
@@ -154,6 +170,18 @@ mod tests {
     use std::thread::{self, ThreadId};
 
     use super::*;
+
+    #[test]
+    fn work_that_runs_alone_counts_towards_waking_the_helpers() {
+        let start = Instant::now();
+        let mut demand = Demand::new(start);
+        let mut fill_a_window = || {
+            let before = cpu_time();
+            while cpu_time() < before + WINDOW {}
+        };
+        assert!(demand.try_alone(start, &mut fill_a_window));
+        assert!(!demand.try_alone(start + WINDOW, &mut || panic!("the helpers are needed")));
+    }
 
     #[test]
     fn every_chore_runs_once_with_any_number_of_helpers() {

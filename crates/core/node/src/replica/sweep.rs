@@ -27,6 +27,16 @@ pub(super) struct Work {
     pub answers: usize,
 }
 
+impl Work {
+    /// Adds one of several shares that began when the weight was `before`. Only the longest counts towards the
+    /// weight, however many threads have run them, so that nothing depends on the threads.
+    fn add_share(&mut self, before: usize, share: Self) {
+        self.has_advanced |= share.has_advanced;
+        self.answers += share.answers;
+        self.weight = self.weight.max(before + share.weight);
+    }
+}
+
 /// One replica's share of a sweep. It owns all that it needs, so any thread may run it.
 pub struct Chore {
     replica: Replica,
@@ -36,8 +46,15 @@ pub struct Chore {
     result: Result<(), Divergence>,
 }
 
-/// Runs all the chores, and returns them in any order. The core has no threads, so its host lends it some.
-pub type RunSideBySide = fn(Vec<Chore>) -> Vec<Chore>;
+/// How replicas with much to do are run. The core has no threads, so its host lends it some.
+#[derive(Clone, Copy)]
+pub struct RunSideBySide {
+    /// Runs the work and returns true, if the host would use only the calling thread for it. That saves taking each
+    /// replica apart from the node, and still lets the host measure whether it needs more threads.
+    pub try_alone: fn(&mut dyn FnMut()) -> bool,
+    /// Otherwise this runs all the chores, and returns them in any order.
+    pub run_chores: fn(Vec<Chore>) -> Vec<Chore>,
+}
 
 impl Chore {
     /// Its partition's number. Chores that have the same one use the same memory.
@@ -126,6 +143,23 @@ fn execute_side_by_side(
     run_side_by_side: RunSideBySide,
     outbox: &mut Outbox,
 ) -> Result<(), Halt> {
+    let (before, mut outcome) = (work.weight, Ok(()));
+    let mut one_by_one = || {
+        outcome =
+            replicas.values_mut().filter(|it| busy.contains(&it.id)).try_for_each(|replica| {
+                let mut done = Work::default();
+                replica
+                    .execute_share(&mut done, replicator, outbox)
+                    .map_err(|why| (replica.id, why))?;
+                replica.serve_waiting_requests(outbox);
+                work.add_share(before, done);
+                Ok(())
+            });
+    };
+    if (run_side_by_side.try_alone)(&mut one_by_one) {
+        return outcome;
+    }
+
     let chore = |&id: &PartitionId| Chore {
         replica: replicas.remove(&id).expect("each busy replica is listed once"),
         replicator: replicator.lend(group(id)),
@@ -133,10 +167,8 @@ fn execute_side_by_side(
         work: Work::default(),
         result: Ok(()),
     };
-    let mut chores = run_side_by_side(busy.iter().map(chore).collect());
+    let mut chores = (run_side_by_side.run_chores)(busy.iter().map(chore).collect());
     chores.sort_unstable_by_key(|it| it.replica.id);
-
-    let (before, mut outcome) = (work.weight, Ok(()));
     for Chore { replica, replicator: lent, outbox: branch, work: done, result } in chores {
         let replica = replicas.entry(replica.id).or_insert(replica);
         replicator.take_back(group(replica.id), lent);
@@ -146,10 +178,7 @@ fn execute_side_by_side(
         }
         outbox.join(branch);
         replica.serve_waiting_requests(outbox);
-        work.has_advanced |= done.has_advanced;
-        work.answers += done.answers;
-        // The poll has lasted as long as the longest share.
-        work.weight = work.weight.max(before + done.weight);
+        work.add_share(before, done);
     }
     outcome
 }

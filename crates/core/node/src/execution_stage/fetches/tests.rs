@@ -99,7 +99,8 @@ impl Stage {
             awaited_followers: Vec::new(),
             tuning: tuning.clone(),
         };
-        let in_turn = |chores: Vec<_>| chores.into_iter().map(crate::Chore::run).collect();
+        let run_chores = |chores: Vec<_>| chores.into_iter().map(crate::Chore::run).collect();
+        let in_turn = crate::RunSideBySide { try_alone: |_| false, run_chores };
         let stage = ExecutionStage::new(config, 1, Vec::new(), first, in_turn, Time::ZERO);
         let mut stage = Self { stage, replicator: replicator(), archive: ArchiveBatch::default() };
         stage.poll();
