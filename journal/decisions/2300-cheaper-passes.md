@@ -32,6 +32,9 @@ Several rows join changes that we did not time apart.
 **A follower that is a few epochs behind no longer reads their receipts,** as long as its node's other replicas can supply the messages. That takes it from 5.95 to 5.34 µs, with receipts that are not compressed. Before, falling behind made a node slower.
 One that is 16 epochs behind still replays each partition by itself, which lets it use several threads.
 
+**A node whose pool has one thread no longer makes chores.** It used to take each replica out of the node for every pass, with a log and an outbox of its own, and then run them all itself. The pool now times the passes in place, so it wakes its helpers as before.
+We did not time this code. A switch that made no chores at all, alternating each second within one run at 38,000 payments a second, gave 322 µs against 328 over all nodes, and took 4 points off the leader's thread.
+
 ## Why each check keeps its effect
 
 | Change | Why nothing new can pass |
