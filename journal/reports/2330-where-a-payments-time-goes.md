@@ -1,6 +1,6 @@
 # 2330 Where a confirmed payment's time goes, with both sites up
 
-**A hold takes 3.4 floors, and no phase has more than a fifth of that.** Most phases grow with the size of an epoch, and epochs are large because the leader's execution is three quarters full.
+**A hold takes 3.4 floors, and the longest phase is only a fifth of that.** Most phases grow with the size of an epoch, and epochs are large because the leader's execution is three quarters full.
 
 The machine was an idle 32-core EPYC with one disk and real fsyncs. Both programs were built for release with [the probes](../../testing/time/README.md), and [`speed.py`](../experiments/speed/README.md) ran them in turn.
 *Release 9* is `ee03c792`, and *before* is `d7c7ee77`, on which this work began. Every run is listed, each with a new seed. None had a wrong answer or an unanswered request, or let a prompt hold expire.
@@ -39,7 +39,7 @@ An entry was committed at half of the nodes after 4.8, 4.4 and 6.1 ms. Of the sl
 
 ## The threads
 
-This is run 2. A thread that is neither busy nor waiting for a core is asleep, and waits for input.
+This is run 2, and the last column is from runs 5 to 7. A thread that is neither busy nor waiting for a core is asleep, and waits for input.
 
 | | µs for a payment, all nodes | The leader: % busy, % waiting for a core | A follower | Wake-ups in a ms | Of its time: sending, waking, the allocator, copying, % |
 |---|---|---|---|---|---|
@@ -51,4 +51,4 @@ This is run 2. A thread that is neither busy nor waiting for a core is asleep, a
 | Receipts | 6 | 24, 6 | | 0.6 | |
 | The generator; the relay | | 4.9 and 0.9 cores | | 27; 12 | |
 
-**The profiles are flat.** No function of ours had over 1% of the API's thread, or over 1.4% of replication's. Execution's largest were `Books::decide` with 4.6%, `release_room` with 4.2, `book` with 3.5 and `AccountTable::prefetch` with 3.3.
+**The profiles are flat.** No function of ours had over 2.3% of the API's thread, or over 1.4% of replication's. Execution's largest were `Books::decide` with 4.6%, `release_room` with 4.2, `book` with 3.5 and `AccountTable::prefetch` with 3.3.

@@ -21,3 +21,6 @@ The line has the rate, the latencies in ms, the nodes' CPU for a payment in all 
 `--in-turn` runs only the next item at each call, so that two programs can alternate through one list. Such an item may be several, joined by `;`. `--touch GB` first touches that much memory, which a new virtual machine hands out slowly.
 
 `alternate.py` compares designs within one run, and `direct.c` times a log's write with and without direct I/O. Their first lines say how to run them.
+
+`knobs.patch` makes the designs of [decision 2331](../../decisions/2331-the-pace-and-the-build-stay.md) selectable while a lab runs, and applies to the code of that time.
+`later-helpers.patch` wakes the API's helpers only for a millisecond of backlog. It has not been measured.
