@@ -10,7 +10,7 @@ Resident memory was about three times the heap, and grew by 70 bytes a payment a
 **Cause.** The allocator gave each thread pages of 4 MiB for each size of buffer, spread its threads over all the memory that it had reserved, and had been told to return nothing.
 
 **Fix.** A newer allocator, and a thread that has a lasting surplus returned ([2390](../decisions/2390-the-allocator-and-a-bound-on-its-surplus.md)). The heap and the ID filters are now metrics.
-Over 50 million payments the largest node stayed between 890 and 995 MiB, beside its filters.
+Over 50 million payments the largest node stayed between 890 and 995 MiB, beside its filters. The script that had shown 27 bytes a payment measured 4, which is the filters.
 
 **Test.** `testing/soak.py`, which now also judges the heap, and leaves the filters out of both figures. CI does not run it.
 In a run of 48 minutes and 8.6 million payments, resident memory levelled off, at 913, 1,074, 1,180 and 1,141 MB by quarter, and so did the open files. **The run failed for the heap's peak,** which was 454, 611, 598 and 690 MB.
