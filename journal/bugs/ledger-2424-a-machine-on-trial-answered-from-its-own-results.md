@@ -15,6 +15,9 @@ We rejected holding each answer until an older replica has confirmed its epoch. 
 
 **Test.** `newer_machine_gives_no_member_an_answer_of_its_own`.
 
-**What remains.** A gateway of release 9 that lacks a partition may choose a newer replica. Without two working older replicas, nobody is on trial.
+**A tester found** that a newer site went on asking an evicted older one, across the slow link that had caused the eviction. Transfers took 520 ms. A site that serves alone now asks only its own older replicas, and answers by itself if it has none.
+Its receipts still wait for the other site. The test is `a_site_that_serves_alone_takes_no_answer_from_the_other_sites_older_replicas`.
+
+**What remains.** That lone site can give a wrong answer before it halts. A gateway of release 9 that lacks a partition may choose a newer replica. Without two working older replicas, nobody is on trial.
 
 **Cost.** During a trial, a newer machine's answers take one more hop, which crosses the link if its site has no older machine. The older machines answer every balance and lookup.

@@ -20,6 +20,10 @@ The nodes see the same if only the witness is wrong, and one wrong clock must st
 - The confirmed clock must agree with the time in question. Otherwise correcting one node in each site would have let the other four through.
 - The 500 ms for which a node awaits the witness now begin with its first leader. They used to run out while the ledger waited for a witness that started last.
 
+## What failed
+A model acting as a tester cut one node off from its peers for 2 s. The witness's answer then found it without an estimate, and counted as no objection. After the cut, the node let the other site confirm its clock, and that ended the doubt everywhere.
+Such an answer now changes nothing. And the sites confirm each other only once the witness has allowed the node's own clock, and not as soon as it has spoken. The test is `an_answer_that_reaches_a_node_without_peers_does_not_end_the_witnesss_objection`.
+
 ## The cost
 After a restart of every node beside a witness with a wrong, synchronized clock, holds and deadlines wait until that clock is corrected. Restarting the witness no longer ends that.
 Seed 2421210 of the simulator met that wait. Its operator, who corrects clocks only if the status asks, did so only when two had been wrong, and now also in this case.

@@ -9,7 +9,8 @@
 //!
 //! Invariant: a gateway takes no answer from a replica on trial, not even from its own machine's. Otherwise a member
 //! could be told a wrong outcome or balance before the mistake halts that machine. Feeds are exempt, because they show
-//! only epochs whose receipts an older replica has confirmed.
+//! only epochs whose receipts an older replica has confirmed. So is a site that serves alone and has no older replica,
+//! because the link to the other site may be the very reason why it does.
 
 use std::collections::BTreeMap;
 
@@ -27,11 +28,15 @@ pub(crate) struct Trial {
     /// The nodes that run each release, oldest first.
     releases: Vec<NodeSet>,
     partitions: BTreeMap<PartitionId, Standing>,
+    /// The nodes outside a site that serves alone.
+    pub excluded: NodeSet,
 }
 
 #[derive(Default)]
 struct Standing {
     on_trial: NodeSet,
+    /// The working replicas that are not on trial.
+    older: NodeSet,
     lagging_since: BTreeMap<NodeId, Time>,
 }
 
@@ -59,13 +64,21 @@ impl Trial {
         self.partitions.get(&partition).map_or(NodeSet::EMPTY, |it| it.on_trial)
     }
 
+    /// Those of them from which a gateway takes no answer.
+    pub fn silenced(&self, partition: PartitionId) -> NodeSet {
+        let standing =
+            self.partitions.get(&partition).filter(|it| !(it.older - self.excluded).is_empty());
+        standing.map_or(NodeSet::EMPTY, |it| it.on_trial)
+    }
+
     /// The replicas that cannot confirm the results of this one. If it is not on trial, any can.
     pub fn unable_to_confirm(&self, node: NodeId, partition: PartitionId) -> NodeSet {
         Some(self.of(partition)).filter(|it| it.has(node)).unwrap_or_default()
     }
 
     pub fn review(&mut self, partition: PartitionId, roll: Roll, now: Time) {
-        let Standing { on_trial, lagging_since } = self.partitions.entry(partition).or_default();
+        let Standing { on_trial, older: working_older, lagging_since } =
+            self.partitions.entry(partition).or_default();
         // Nobody is caught up while there is no leader.
         let lagging = roll.replicas.those(|it| !roll.caught_up.has(it));
         lagging_since.retain(|&node, _| lagging.has(node) && !roll.caught_up.is_empty());
@@ -78,7 +91,7 @@ impl Trial {
             let side = if (older & working).len() >= 2 { &mut newer } else { &mut older };
             *side = *side | nodes & roll.replicas;
         }
-        *on_trial = newer;
+        (*on_trial, *working_older) = (newer, older & working);
     }
 }
 
@@ -120,6 +133,16 @@ mod tests {
         assert_eq!(review(trial, ALL, &[1, 2], 5010), newer);
         assert_eq!(review(trial, ALL, &[1, 2, 5], 6010), set(&[]));
         assert_eq!(review(trial, ALL, ALL, 6020), newer);
+    }
+
+    #[test]
+    fn a_site_that_serves_alone_takes_no_answer_from_the_other_sites_older_replicas() {
+        for (older, silenced) in [([4, 5], &[][..]), ([3, 6], &[1, 2, 4, 5])] {
+            let newer = Vec::from_iter(ALL.iter().copied().filter(|it| !older.contains(it)));
+            let trial = &mut Trial { excluded: set(&[4, 5, 6]), ..trial(&[&older, &newer]) };
+            assert_eq!(review(trial, ALL, ALL, 0), set(&newer));
+            assert_eq!(trial.silenced(P0), set(silenced));
+        }
     }
 
     #[test]

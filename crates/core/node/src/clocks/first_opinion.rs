@@ -17,7 +17,9 @@ const AWAIT_WITNESS_FOR: Time = Time::from_millis(500);
 #[derive(Default)]
 pub(super) struct FirstOpinion {
     /// Whether the witness has answered since this node started.
-    pub is_heard: bool,
+    is_heard: bool,
+    /// Whether one of its answers has had nothing to say against this node's own clock.
+    pub has_passed: bool,
     /// Whether this node's clock has been confirmed at any time since then.
     pub was_confirmed: bool,
     has_known_a_leader: bool,
@@ -42,6 +44,18 @@ impl Clocks {
         first.has_known_a_leader |= is_any_known;
         if !first.has_known_a_leader {
             first.awaited_until = None;
+        }
+    }
+
+    /// Call it with each answer of the witness.
+    pub(super) fn note_first_opinion(&mut self, now: Time) {
+        self.first_opinion.is_heard = true;
+        if let (Some(witness), Some((answer, _)), Some((_, own))) =
+            (self.hear_witness(now), self.witness, self.own)
+        {
+            self.first_opinion.has_passed |= !answer.is_synchronized
+                || witness.is_confirmed
+                || witness.allows(own.advanced_to(now).believed());
         }
     }
 

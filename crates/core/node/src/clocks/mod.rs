@@ -368,8 +368,8 @@ impl Clocks {
             || peers().any(|it| it.is_confirmed && it.confirms(own))
             || !self.needs_other_site
                 && self.hear_witness(now).is_some_and(|it| it.is_confirmed || it.confirms(own));
-        // Two sites that have just started may share a wrong time, so they confirm nothing before the witness speaks.
-        let may_confirm = otherwise || self.first_opinion.is_heard;
+        // Two sites that have just started may share a wrong time, so they confirm nothing until the witness allows it.
+        let may_confirm = otherwise || self.first_opinion.has_passed;
         let confirming = elsewhere().filter(|it| may_confirm && it.confirms(own));
         let (nearest, count) = (
             confirming.min_by_key(|it| it.distance_ms(own)),
@@ -510,8 +510,12 @@ impl Clocks {
             let is_confirmed = answer.is_confirmed && time <= ROUND_TRIP_MAX;
             self.witness = Some((Reading { is_confirmed, ..Reading::of(answer, now) }, time));
             self.witness_to_echo = Some(ToEcho::of(answer, now));
-            self.first_opinion.is_heard = true;
+            self.note_first_opinion(now);
             self.carried.carry(answer, time, now);
+            // A node that hears no peer cannot judge this answer, and must not forget an objection because of it.
+            if !answer.lacks_time && self.data_nodes_estimate(now).is_none() {
+                return self.confirm_own(now);
+            }
             let outweighs_the_sites = answer.lacks_time || self.objects_to_the_start(now);
             self.agreed = self.own.filter(|_| outweighs_the_sites).map(|(_, own)| {
                 (answer.wall_clock.0.wrapping_sub(own.advanced_to(now).steady_clock.0) as i64, time)

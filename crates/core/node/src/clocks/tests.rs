@@ -1133,6 +1133,20 @@ fn both_sites_that_start_with_the_same_wrong_time_are_in_doubt_until_they_are_co
 }
 
 #[test]
+fn an_answer_that_reaches_a_node_without_peers_does_not_end_the_witnesss_objection() {
+    let mut cluster = Cluster::restart_everything(DAY, Some(0));
+    cluster.run();
+    let (now, right) = (cluster.now, cluster.true_time());
+    let node = cluster.nodes[5].as_mut().unwrap();
+    cluster.witness.note_own(NodeId(6), right, now);
+    let answer = cluster.witness.answer(NodeId(5), node.question(now).unwrap(), now).unwrap();
+    let readings = std::mem::take(&mut node.readings);
+    node.receive_answer(answer, now);
+    node.readings = readings;
+    cluster.expect(0, Some(Cause::SitesDisagree));
+}
+
+#[test]
 fn both_sites_wrong_time_is_not_logged_before_a_witness_that_starts_last_has_answered() {
     let mut cluster = Cluster::restart_everything(DAY, None);
     for _ in 0..100 {

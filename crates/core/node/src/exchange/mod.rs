@@ -217,10 +217,13 @@ impl Exchange {
                 )
             };
             // Another machine's replica sends its answers along with its messages, so it must not be on trial.
-            let is_barred = |node| node != me && on_trial.has(node);
+            let (silenced, excluded) = (outbox.trial.silenced(partition), outbox.trial.excluded);
+            let is_barred = |node| node != me && silenced.has(node);
             let chosen = candidates.clone().min_by_key(|it| (is_barred(it.0), drawbacks(it)));
             let chosen = chosen.map(|(node, _)| node);
-            let older = candidates.clone().filter(|it| !on_trial.is_empty() && !on_trial.has(it.0));
+            let older = candidates
+                .clone()
+                .filter(|it| !silenced.is_empty() && !(silenced | excluded).has(it.0));
             outbox.nearest_older[partition.index()] = older.min_by_key(drawbacks).map(|it| it.0);
             if chosen != Some(me) {
                 let others = candidates.clone().filter(|it| it.0 != me && Some(it.0) != chosen);

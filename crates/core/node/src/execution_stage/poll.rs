@@ -119,6 +119,9 @@ impl ExecutionStage {
         if !outbox.trial.is_mixed() {
             return;
         }
+        let other_site = replicator.grant_holder().map(|holder| Location::Site(holder.other()));
+        outbox.trial.excluded =
+            other_site.map_or(NodeSet::EMPTY, |it| replicator.topology().at(it));
         for partition in config.placement.all() {
             let replicas: NodeSet =
                 replicator.topology().replicas(group(partition)).into_iter().collect();

@@ -259,7 +259,7 @@ impl Outbox {
     /// That replica, or an older one in its place: see `trial`.
     fn unless_on_trial(&self, replica: Option<NodeId>, partition: PartitionId) -> Option<NodeId> {
         match replica {
-            Some(node) if self.trial.of(partition).has(node) => {
+            Some(node) if self.trial.silenced(partition).has(node) => {
                 self.nearest_older[partition.index()]
             }
             other => other,
