@@ -31,6 +31,7 @@ scripts![
     witness_whose_disk_was_full_has_every_answer,
     witness_in_its_reserve_stops_new_transfers_only_while_a_site_is_alone,
     witness_in_its_reserve_evicts_no_site,
+    site_that_returns_beside_a_witness_in_its_reserve_votes_at_once,
     one_machine_of_the_other_site_does_not_make_a_site_protected_again,
     waiver_lets_a_lone_site_outrun_its_witness_and_discards_nothing,
     witness_finds_an_entry_damaged_that_nobody_asks_for,
@@ -196,6 +197,18 @@ fn witness_in_its_reserve_evicts_no_site(world: &mut World) {
     world.expect_service_at(A);
     world.report_space(Nodes::default());
     world.expect("site B is evicted", |world| world.holder() == Some(Site::A));
+}
+
+/// The hold-down is 2 s at first, and would double with each of these cuts.
+fn site_that_returns_beside_a_witness_in_its_reserve_votes_at_once(world: &mut World) {
+    for _ in 0..3 {
+        cut_off_site_b(world);
+        world.report_space(W);
+        world.repair_links();
+        (0..3).for_each(|_| world.report_space(W));
+        check!(world.holder().is_none(), "new transfers are still refused");
+        world.expect_service();
+    }
 }
 
 fn one_machine_of_the_other_site_does_not_make_a_site_protected_again(world: &mut World) {

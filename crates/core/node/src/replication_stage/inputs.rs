@@ -64,7 +64,9 @@ impl ReplicationStage {
             Message::Replication(packet) => return replicator.receive(self.now, from, *packet),
             _ if replicator.has_diverged_from(from) => return,
             Message::Clock(_) => {}
-            Message::DiskSpace(_) if from == replicator.topology().witness() => {}
+            Message::DiskSpace(report) if from == replicator.topology().witness() => {
+                replicator.set_witness_short_of_space(report.space.is_in_reserve())
+            }
             // The witness runs at a less trusted location, so it may take part in replication but
             // must never read or change the ledger.
             _ if replicator.topology().location(from) == Location::Witness => return,

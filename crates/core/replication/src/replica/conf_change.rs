@@ -102,8 +102,7 @@ impl Replica {
         if cluster.grant().excludes(self.site) {
             return None;
         }
-        let hold_down = cluster.grant().hold_down(cluster.tuning().hold_down);
-        let returned = leader.hold_down.has_lasted(hold_down)
+        let returned = leader.hold_down.has_lasted(cluster.hold_down())
             && !cluster.is_evicted(self.site.other())
             && is_back(leader.peers.caught_up(), &self.group_config, self.site.other());
         // An heir that has been elected makes the voters its own, which it may do only with the grant.
