@@ -1,6 +1,6 @@
 # liveness-1413: A rejoin with payments did not finish
 
-**Status:** Narrowed. The change below took the case away instead of mending it, so `drill rejoin --banks-away` brings it back. [2120](../decisions/2120-a-feed-catches-up-many-pages-at-a-time.md#results) has a run at an eighth of its size. Neither form has been run at full size since.
+**Status:** Narrowed. The change below took the case away instead of mending it, so `drill rejoin --banks-away` brings it back. [2120](../decisions/2120-a-feed-catches-up-many-pages-at-a-time.md#results) has a run at an eighth of its size. Neither form has been run at full size since. [2362](../decisions/2362-copies-go-faster-to-a-site-without-votes.md) has a run at half of it.
 
 **Found by:** [One run at full size](../reports/1670-rejoin-upgrade-and-payments-at-full-size.md) of `meridian drill rejoin --confirmed`, at `fa653bb9`.
 

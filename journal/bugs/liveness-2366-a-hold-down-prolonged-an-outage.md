@@ -10,6 +10,6 @@
 
 **Fix.** There is no hold-down in that state, unless protection is waived. The site must still be caught up, and the change of voters is the usual one, so no commit and no grant depends on this.
 
-**Test.** `site_that_returns_beside_a_witness_in_its_reserve_votes_at_once`.
+**Test.** `site_that_returns_beside_a_witness_in_its_reserve_votes_at_once`. On the lab, a payment now waits 0.1 to 0.2 s after each cut.
 
 **Cost.** A link that keeps flapping then costs a failover each time, in place of one long outage. A false witness can bring that about too.

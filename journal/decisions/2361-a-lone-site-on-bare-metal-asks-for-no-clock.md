@@ -28,7 +28,8 @@ We expected the witness's two fsyncs, the API's short interval and the pace of t
 
 ## What stands in the way
 With one trip, 10 of the 20 ms are flight, and a typical step needs 7.6 more. Three machines take the calls of six, so the leader's execution and its API are each 85% busy.
-Under a light load the same path has a p99 of 14 to 16 ms. So what is left is the CPU that a payment costs there, and the lab's shared cores.
+Under a light load the same path has a p99 of 14 to 16 ms. So what is left is the CPU that a payment costs there, and the lab's shared cores and disk.
+At full size, with somewhat cheaper passes, p99 was 25 ms with one trip and 37 with two. The witness's writes then had the largest share of the tail, so overlapping them may gain a millisecond or two.
 
 ## Tests
 `lone_site_on_bare_metal_takes_one_trip_to_the_witness_for_a_step` and `lone_site_of_virtual_machines_takes_two_trips_to_the_witness_for_a_step` count the trips. `lone_site_that_was_suspended_lets_no_deadline_pass` is unchanged.

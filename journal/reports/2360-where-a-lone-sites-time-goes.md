@@ -65,3 +65,33 @@ This is `drill rejoin --confirmed --behind 3000000` on 30 million accounts. A pa
 - One thread stores a copy, at about 180 MB/s. So 24 million payments, which are 7 GB with what arrives meanwhile, need at least 39 s, and 93 s at the old budget (calculated).
 - Each image takes a source and a receiver about 3.5 s. A long copy hides that, and a short one does not.
 - The slow seconds came all through the copy. Each group gave site B its votes back as soon as that one partition had arrived: see [liveness-2363](../bugs/liveness-2363-a-site-voted-while-it-was-still-copying.md).
+
+## After the changes
+
+This is `b4e1846c`, which also has the first cheaper passes, on 30 million accounts. Each column is one run of 20 s, from which the host withheld under a second.
+
+| Holds at a lone site, ms | Virtual machines: typical | Slowest 1% | The rule for bare metal: typical | Slowest 1% |
+|---|---|---|---|---|
+| To the gateway | 0.6 | 0.8 | 0.7 | 1.0 |
+| To the leader's queue | 12.6 | 16.0 | 0.8 | 2.1 |
+| Waiting for an epoch | 0.5 | 1.1 | 0.6 | 0.8 |
+| Until the witness begins to write | 6.1 | 7.5 | 6.2 | 8.3 |
+| Its two fsyncs | 1.1 | 2.1 | 1.2 | 3.1 |
+| Until the called node has the commit | 6.1 | 7.2 | 6.2 | 7.6 |
+| Execution, and to the client | 1.6 | 3.6 | 1.6 | 3.4 |
+| **In all** | **28.5** | 38.1 | **17.2** | 26.4 |
+| p99 of the worst 10 s | **37.2** | | **25.4** | |
+
+With one trip, the way to the witness's disk and its fsyncs account for nearly half of what the slowest steps take beyond the typical one. That disk is busy for two thirds of the time, and its slowest 1% of writes take over 3 ms.
+
+| A rejoin, 12 million behind, with 7 s withheld | |
+|---|---|
+| The start | 4.5 s |
+| Each of six copies of 550 MB, on all three machines side by side | 5.6 to 8.4 s, of which the thread that stores took 4.8 to 6.0 |
+| Every machine has every partition | 44 s |
+| Both sites serve | **49.7 s** |
+| p99 of the median second, and of the worst | About 100 ms, and **701** |
+| Busy cores, and MB/s written | 25, and 500 to 850 |
+| Site B's CPU: unpacking, storing, images, the index | 114, 58, 58 and 40 s |
+
+[2361](../decisions/2361-a-lone-site-on-bare-metal-asks-for-no-clock.md) and [2362](../decisions/2362-copies-go-faster-to-a-site-without-votes.md) say what stands in the way.

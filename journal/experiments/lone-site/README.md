@@ -1,6 +1,6 @@
 # Probes of a lone site and of a rejoin
 
-`probes.patch` applies to `d7c7ee77`. It joins [the probes of a request](../../../testing/time/README.md) and [those of a copy](../rejoin-probes/README.md), follows an entry to the witness's disk,
+`probes.patch` applies to `d7c7ee77`, and `probes-after.patch`, which has only the first two variables, to `b4e1846c`. Each joins [the probes of a request](../../../testing/time/README.md) and [those of a copy](../rejoin-probes/README.md), follows an entry to the witness's disk,
 and adds `lone.sh`, which runs the next line of `runs.txt` each time that it is called. [2360](../../reports/2360-where-a-lone-sites-time-goes.md) has what they showed.
 
 | Variable | What it does |
