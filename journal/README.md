@@ -70,6 +70,7 @@ These ten decisions explain the system, and are best read in this order.
 - [2031 A mark outside the disks](decisions/2031-a-mark-outside-the-disks.md)
 - [2361 A lone site on bare metal takes one round trip for a step](decisions/2361-a-lone-site-on-bare-metal-asks-for-no-clock.md)
 - [2420 The witness checks the time with which both sites start](decisions/2420-the-witness-checks-the-time-of-a-full-start.md)
+- [2362 Copies go faster to a site that has no votes](decisions/2362-copies-go-faster-to-a-site-without-votes.md)
 
 ### Transfers and reads
 
@@ -199,6 +200,7 @@ These ten decisions explain the system, and are best read in this order.
 - [1700 Execution's turns stay as long as they are](decisions/1700-executions-turns-stay-long.md)
 - [1720 The API reads calls less often while many are running, and replies wake it](decisions/1720-the-api-reads-calls-less-often.md)
 - [2300 The passes wait less for memory, and do less twice](decisions/2300-cheaper-passes.md)
+- [2331 The pace of epochs, the API's interval and the build stay as they are](decisions/2331-the-pace-and-the-build-stay.md)
 
 ### Overload and fairness
 
@@ -866,7 +868,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-2363](bugs/liveness-2363-a-site-voted-while-it-was-still-copying.md) | A returning site voted in some groups while it was still copying the others | Fixed |
 | [liveness-2364](bugs/liveness-2364-six-healthy-nodes-wait-for-a-dead-witness.md) | Six healthy nodes wait for a dead witness | Open |
 | [liveness-2365](bugs/liveness-2365-a-site-dies-while-the-witness-restarts.md) | A site that dies while the witness restarts stops the ledger until operators vouch | Open |
-| [liveness-2456](bugs/liveness-2456-a-returned-site-does-not-end-the-refusals.md) | Beside a nearly full witness, a site's return does not end the refusals | Open |
+| [liveness-2366](bugs/liveness-2366-a-hold-down-prolonged-an-outage.md) | Beside a witness in its reserve, a site's return did not end the refusals | Fixed |
 | [liveness-2457](bugs/liveness-2457-one-slow-relay-expires-payments.md) | One slow relay lets most of a bank's incoming payments expire | Fixed |
 | [liveness-2460](bugs/liveness-2460-mended-relays-jam-an-inbox.md) | A lone site's relay that has mended a message calls none absent | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
