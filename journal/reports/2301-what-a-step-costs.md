@@ -57,3 +57,12 @@ These runs had only **the first four changes** of 2300's table.
 | | After | **82** | 80%, 71%, and helpers at 7% or less | 15.5, 82.5 | 6.4 |
 
 The cluster gains less than the harness at 40,000, because the epochs become smaller. At 60,000 the helpers hardly need to wake any more. The surges of that load still fill the machine, and its p99 is far from 20 ms.
+
+With all nine changes, but still with chores, `cdf86ea9` had one run at each rate on 30 million accounts, with the probes on. It also has other work, and it did not alternate with the earlier program, whose figures are from another machine.
+
+| Payments a second | Execution's threads, µs: before, after | Busy: leader, follower | Holds: p50, worst 10 s p99, ms |
+|---|---|---|---|
+| 40,000 | 100, **85** | 70%, 53% | 10.4, 23 |
+| 60,000 | 104, **77** | | 15.8, 47, while the host withheld 14 s |
+
+So on a real node the thread has 15 to 26% less to do, and **neither rate meets its latency target.**
