@@ -852,6 +852,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-2420](bugs/ledger-2420-a-small-step-back-let-late-payments-settle.md) | After a small step back of every clock, late payments settled | Fixed |
 | [ledger-2421](bugs/ledger-2421-a-short-loss-of-time-hid-in-the-allowed-skew.md) | A reverted leader could settle a payment that was under 50 ms late | Fixed |
 | [ledger-2424](bugs/ledger-2424-a-machine-on-trial-answered-from-its-own-results.md) | A machine on trial answered members from its own results | Fixed |
+| [ledger-2461](bugs/ledger-2461-a-slow-witness-stops-the-settlement-time.md) | After a full restart, a slow clock at the witness stops the settlement time | Open |
 | [liveness-1367](bugs/liveness-1367-the-witness-missed-a-calls-deadline.md) | The witness did not reply to a call by its deadline | Fixed |
 | [liveness-949](bugs/liveness-949-a-dead-site-with-spare-machines-got-the-grant.md) | A site that had just died got the grant, if two of its machines held no replica | Fixed |
 | [liveness-1022](bugs/liveness-1022-an-overloaded-leader-answered-every-call-too-late.md) | An overloaded leader answered every call too late | Fixed |

@@ -1,6 +1,11 @@
-"""Payments, waits and copies of disks."""
+"""Payments, waits, copies of disks and wrong wall clocks."""
 
+import atexit
+import glob
+import json
+import os
 import shutil
+from pathlib import Path
 
 from helpers.lab import not_reached, until
 
@@ -43,3 +48,30 @@ def put_disks_back(lab, *names):
     for name in names:
         shutil.rmtree(lab.dir / "nodes" / name / "data")
         (lab.root / f"copy-{name}").rename(lab.dir / "nodes" / name / "data")
+
+
+def set_clock(lab, name, seconds):
+    """The node sees it within two seconds."""
+    (lab.root / "clock").write_text(f"{seconds:+}\n")
+    (lab.root / "clock").rename(lab.root / f"clock-{name}")
+
+
+def start_with_clock(lab, name, seconds=0):
+    library = (
+        os.environ.get("FAKETIME_LIB")
+        or next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
+        or not_reached("libfaketime is needed")
+    )
+    set_clock(lab, name, seconds)
+    plain = lab.env
+    lab.env = plain | dict(
+        LD_PRELOAD=library,
+        FAKETIME_TIMESTAMP_FILE=str(lab.root / f"clock-{name}"),
+        FAKETIME_CACHE_DURATION="1",
+        FAKETIME_DONT_FAKE_MONOTONIC="1",
+        NO_FAKE_STAT="1",
+    )
+    lab.do("start", name)
+    lab.env, pid = plain, json.loads((lab.dir / "state.json").read_text())["processes"][name]["pid"]
+    for leftover in f"faketime_shm_{pid}", f"sem.faketime_sem_{pid}":
+        atexit.register(Path("/dev/shm", leftover).unlink, missing_ok=True)
