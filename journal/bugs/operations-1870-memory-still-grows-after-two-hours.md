@@ -14,5 +14,8 @@ Over 50 million payments the largest node stayed between 890 and 995 MiB, beside
 
 **Test.** `testing/soak.py`, which now also judges the heap, and leaves the filters out of both figures. CI does not run it.
 In a run of 48 minutes and 8.6 million payments, resident memory levelled off, at 913, 1,074, 1,180 and 1,141 MB by quarter, and so did the open files. **The run failed for the heap's peak,** which was 454, 611, 598 and 690 MB.
+In a second, of 26 minutes and 6.2 million payments, the memory and the heap's peak levelled off, and **it failed because the log rose by one file,** from 301 to 335 MB.
+Its nodes' median heap was still rising, by 10 to 125 MiB after the first four minutes, which it does not without object storage. The caches of stored records, which stop at 192 MiB, would explain that, but we have not shown it.
+Neither run had a wrong answer. The full two hours have not been run.
 
 **Cost.** None that we could measure in CPU or latency. We have not timed the moment at which memory is returned.
