@@ -2,7 +2,7 @@
 
 **Status:** Current. It follows [the table](../reports/2330-where-a-payments-time-goes.md), and concerns everything on a payment's way except the passes. The product did not change, and the designs are [patches](../experiments/speed/README.md).
 
-**Nothing here brought a hold's median to 8 ms, its p99 to 15, or a payment to 220 µs.** Faster epochs gain at most 0.5 ms, and cost about 25 µs. Two changes may each save 10 µs, but were measured too little to be kept.
+**Nothing here brought a hold's median to 8 ms, its p99 to 15, or a payment to 220 µs.** Faster epochs gain 0.3 to 1.2 ms in the best seconds, and cost about 25 µs. Later helpers for the API save 4% over HTTP/2, and are ready as a patch.
 
 ## The problem
 
@@ -66,13 +66,25 @@ These are whole runs at 40,000 a second, in their order. The first four had one 
 
 The last pair looks like a gain of 3 ms, but the host starved the unchanged run: its generator was twice as late.
 
+## A second look, with both batches of the cheaper passes
+
+The program was `cdf86ea9` with the knobs, on one million accounts. `HELP=5` wakes a helper of the API only for five time slices of backlog, which is a millisecond, and not for one. The cells are as above, and no answer was wrong.
+
+| Design | gRPC, 37,800. Seed 775131938, 86 s withheld | HTTP/2, 37,900. Seed 1191720516, 95 s withheld | 250,000 plain. Seed 2718658600, 3 s withheld |
+|---|---|---|---|
+| Unchanged | 6: 12.6 (10.6), 22.2, 313 | 9: 13.0 (10.2), 19.9, 332 | 6: 12.7 (12.3), 20.3, 53 |
+| `HELP=5` | 8: 11.3 (10.2), 21.3, 311 | 6: 13.4 (10.6), 20.6, **318** | 5: 12.5 (11.9), 19.9, **51** |
+| `FEED_STRIDE=2` | 6: 11.6 (10.7), 19.2, 326 | 9: 14.7 (13.4), 23.0, 329 | |
+| `FAST=6 API_US=750` | 6: 11.8 (9.4), 19.4, 342 | | |
+| `FAST=8` | | | 5: 12.6 (12.6), 21.1, 55 |
+
 ## The verdicts
 
 | Option | Verdict |
 |---|---|
-| Faster epochs, and a shorter interval for the API | No. The best seconds gained 0.3 to 0.5 ms for 23 to 25 µs, and the median second gained nothing. The logs' threads woke 1.6 times as often, and waited for a core 15 to 19% of the time, and not 10. At 250,000 plain transfers the best seconds gained 1 ms, which is worth a quiet run |
-| Fewer helpers for the API | **Promising, and not kept.** It saved 12 µs in six seconds of one run. But helpers do most for HTTP/2 and for the highest rates, which were not run without them. `later-helpers.patch` waits for a millisecond of backlog, and has not been measured |
-| Feeds every 8 ms | **Promising, and not kept.** It saved 8 and 12 µs in three and four seconds, where [1530](1530-leave-cpu-for-the-surge.md) found nothing. It delays every feed by up to 4 ms |
+| Faster epochs, and a shorter interval for the API | No. The best seconds gained 0.3, 0.5 and 1.2 ms for 23 to 29 µs, and the median second gained in only one run of three. The logs' threads woke 1.6 times as often, and waited for a core 15 to 19% of the time, and not 10. At 250,000 plain transfers a quiet run showed no gain. **With confirmed payments the designs never alternated on a quiet host** |
+| Fewer helpers for the API | **Worth taking, and not yet in the product.** `later-helpers.patch` is `HELP=5`. It saved 4% over HTTP/2 and at 250,000 plain transfers, and nothing clear over gRPC. The latencies were within the noise. Floods and twelve nodes were not run with it |
+| Feeds every 8 ms | No. It seemed to save 8 and 12 µs, but the second look found nothing, as [1530](1530-leave-cpu-for-the-surge.md) had. It delays every feed by up to 4 ms |
 | Fat link-time optimisation | No. It saves 2 to 5% of the CPU and no latency. Its build took 14 minutes on a busy machine, most of them on one core. [The guided build](1202-a-build-guided-by-a-profile.md) gains more |
 | A core for each busy thread | No. We had guessed that the waits for a core cost a hold 1 ms, and no such gain showed |
 | Four cores for each node of a lab | No. It saves 25 µs, which we put down to warmer caches, but the product would be no better. It suggests that a twelfth of the CPU is the lab's doing |
@@ -86,4 +98,4 @@ The last pair looks like a gain of 3 ms, but the host starved the unchanged run:
 - **No large cost is left outside the passes.** Sending and waking are a quarter of the API's time and a third of replication's, at about one write for each call and 23 packets for each epoch. The largest part of our own is the live feed, with about a third of the API's thread, spread over a dozen functions.
 - **An epoch's fixed cost sets the pace.** Going from about 300 to 480 epochs a second took 25 µs for a payment, which is 5 ms of CPU for each further epoch over all nodes (calculated). So the median and the CPU cannot both be bought with the pace.
 - **A write takes 1 ms in the lab, and 0.4 in the probe.** Seven processes share one disk with one queue, and more epochs lengthen the waits there.
-- **The measurements are coarser than the gains.** The host withheld over 5 s in 13 of the 18 runs here and in the table, and the changes that remain are worth 1 to 4% each.
+- **The measurements are coarser than the gains.** The host withheld over 5 s in 16 of the 23 runs here and in the table, and the changes that remain are worth 1 to 4% each.

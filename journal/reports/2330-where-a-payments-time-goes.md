@@ -52,3 +52,20 @@ This is run 2, and the last column is from runs 5 to 7. A thread that is neither
 | The generator; the relay | | 4.9 and 0.9 cores | | 27; 12 | |
 
 **The profiles are flat.** No function of ours had over 2.3% of the API's thread, or over 1.4% of replication's. Execution's largest were `Books::decide` with 4.6%, `release_room` with 4.2, `book` with 3.5 and `AccountTable::prefetch` with 3.3.
+
+## After the passes became cheaper
+
+The program was `cdf86ea9`, with the probes on and [unused knobs](../experiments/speed/README.md). Each row is one run on 30 million accounts for 20 s, with no wrong answer.
+It was another machine, and **its memory had not been touched first,** which may be why the log and the store took 17 µs more and an fsync half as long again. So only execution's figures compare well.
+
+| A second | Seed | Withheld, s | Floor | Holds: p50, p99 | Worst step's p99 in the worst 10 s | µs in all | ... for execution | Execution, % busy: the leader, a follower |
+|---|---|---|---|---|---|---|---|---|
+| 40,000 | 2170944873 | 0.6 | 3.1 | 10.4, 20.9 | 23.3 | 305 | **85,** where run 2 had 100 | 70, 53 |
+| 60,000 | 597607969 | 14 | 3.6 | 15.8, 36.5 | 47.2 | 255 | **77,** where run 3 had 104 | 80, 69 |
+
+| Typical, slowest 1% | To the gateway | To the leader's queue | Awaiting an epoch | To the voter | Fsync | Commit heard | Execution | To the client |
+|---|---|---|---|---|---|---|---|---|
+| 40,000 | 0.89, 1.94 | 1.56, 5.95 | 1.12, 1.78 | 2.18, 3.24 | 1.55, 2.06 | 1.44, 4.54 | 1.19, 3.85 | 0.46, 0.89 |
+| 60,000 | 1.09, 1.67 | 2.67, 21.5 | 1.48, 1.40 | 3.20, 7.60 | 1.93, 8.23 | 2.30, 3.71 | 2.37, 6.80 | 0.75, 1.25 |
+
+At 40,000 the three phases that wait for execution are 0.6 ms shorter together, and the slower fsync took that back. [2331](../decisions/2331-the-pace-and-the-build-stay.md) has what else was tried, and what stands in the way.

@@ -23,4 +23,4 @@ The line has the rate, the latencies in ms, the nodes' CPU for a payment in all 
 `alternate.py` compares designs within one run, and `direct.c` times a log's write with and without direct I/O. Their first lines say how to run them.
 
 `knobs.patch` makes the designs of [decision 2331](../../decisions/2331-the-pace-and-the-build-stay.md) selectable while a lab runs, and applies to the code of that time.
-`later-helpers.patch` wakes the API's helpers only for a millisecond of backlog. It has not been measured.
+`later-helpers.patch` wakes the API's helpers only for a millisecond of backlog. That decision has its gain. The API's tests and three tests of real processes passed with it.
