@@ -872,6 +872,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-2366](bugs/liveness-2366-a-hold-down-prolonged-an-outage.md) | Beside a witness in its reserve, a site's return did not end the refusals | Fixed |
 | [liveness-2457](bugs/liveness-2457-one-slow-relay-expires-payments.md) | One slow relay lets most of a bank's incoming payments expire | Fixed |
 | [liveness-2460](bugs/liveness-2460-mended-relays-jam-an-inbox.md) | A lone site's relay that has mended a message calls none absent | Fixed |
+| [liveness-2462](bugs/liveness-2462-a-slow-site-may-not-end-the-refusals.md) | Beside a witness in its reserve, a site that was judged slow may not vote again | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |

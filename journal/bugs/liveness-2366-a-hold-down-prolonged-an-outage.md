@@ -1,6 +1,6 @@
 # liveness-2366: Beside a witness in its reserve, a site's return did not end the refusals
 
-**Status:** Fixed.
+**Status:** Fixed, except for [a site that was judged slow](liveness-2462-a-slow-site-may-not-end-the-refusals.md).
 
 **Found by:** A model acting as a tester, on a lab.
 
