@@ -3,7 +3,7 @@
 **Status:** Open with one site lost, and [again with both up](#later-misses-with-both-sites). Of two runs with one site, one passed. The other had one stall of 106 ms, 4.5 s into the load, which took the steps' p99 to 35 to 40 ms.
 The disk was quick meanwhile, and the cause is not known.
 
-[1890](../reports/1890-the-final-figures-of-release-9.md) has the newest runs, with a harder workload and the redesigned node.
+[1890](../reports/1890-the-final-figures-of-release-9.md) has the runs with a harder workload and the redesigned node, and [2463](../reports/2463-the-speed-work-in-turn-with-release-9.md) the newest.
 
 **How it showed.** In three runs of `meridian bench --confirmed`, p99 was 15 to 98 ms for a hold and 23 to 139 for a post, where the aim is 20. A hold's way to its payee's
 feed took 73 ms to 7.9 s, where the aim is 50 ms. The rate was carried, and no answer was wrong.
