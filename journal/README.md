@@ -407,6 +407,7 @@ These ten decisions explain the system, and are best read in this order.
 - [2360 Where the time goes at a lone site, and in a rejoin](reports/2360-where-a-lone-sites-time-goes.md)
 - [2450 What each call costs, and whether overloads end](reports/2450-what-each-call-costs-and-how-overloads-end.md)
 - [2301 What a step costs execution's thread](reports/2301-what-a-step-costs.md)
+- [2463 The speed work, in turn with release 9](reports/2463-the-speed-work-in-turn-with-release-9.md)
 
 ### Independent audits
 
